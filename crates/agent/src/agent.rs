@@ -11,7 +11,7 @@ use bulwark_sealing::{SealError, Sealer, VALUE_COUNT};
 use bulwark_transport::Network;
 use bulwark_types::{
     book::{BookAgreement, BookClaim, FutureBooks},
-    ids::{AgentId, BankId, Digest, JobId},
+    ids::{AgentId, BankId, JobId},
     job::{JobHeader, SealedInput},
     keys::RootSecret,
     policy::PolicySet,
@@ -166,15 +166,6 @@ impl Agent {
         &self.shards[&self.topology.borrow().get_job_shard(job_id)]
     }
 
-    /// Returns the name under which the audit log and the query budget store a borrower.
-    pub fn derive_borrower_digest(&self, borrower_id: &str) -> Digest {
-        Digest(
-            *self
-                .get_secret()
-                .derive_bytes("bulwark v1 borrower digest", borrower_id.as_bytes()),
-        )
-    }
-
     /// Waits until the root secret may be used for `job_id`.
     pub async fn wait_for_verified_secret(&self, job_id: JobId) -> Result<(), SecretError> {
         let shard = self.topology.borrow().get_job_shard(job_id);
@@ -222,15 +213,13 @@ impl Agent {
         let (topology, rng) = (self.get_topology(), &mut rand::rng());
         let shard = self.get_job_shard(header.job_id);
         let get_table_id = |group| shard.get_seed_table_id(group);
-        let input = self.lock_sealer().seal_position_with_claim(
+        self.lock_sealer().seal_position_with_claim(
             &topology,
             header,
             amounts,
             claim,
             get_table_id,
             rng,
-        )?;
-        (self.metrics.sealed_position_bytes).increment(input.0.len() as u64);
-        Ok(input)
+        )
     }
 }

@@ -2,20 +2,13 @@
 
 use std::time::Duration;
 
-use bulwark_messages::{agent_api::ContributionFailureReason, ledger_api::JobRecord};
+use bulwark_messages::ledger_api::JobRecord;
 use metrics::{Counter, Histogram, counter, histogram};
 
 use crate::{
     shard::Shard,
     submit_error::{PolicyUnavailable, SubmitError},
 };
-
-/// The outcome of a contribution request that was not refused.
-pub const CONTRIBUTED_OUTCOME: &str = "contributed";
-
-fn register_contributions(outcome: &'static str) -> Counter {
-    counter!("bulwark_agent_contributions_total", "outcome" => outcome)
-}
 
 pub struct AgentMetrics {
     accepted_submissions: Counter,
@@ -28,15 +21,6 @@ pub struct AgentMetrics {
     submission_duration: Histogram,
     /// Jobs that the ledger refused after their contributions were collected.
     pub discarded_collections: Counter,
-    contributions: Counter,
-    /// Contributions to other banks, each of which waited for the sync of its charge.
-    pub synced_contributions: Counter,
-    /// Contributions of a position that makes the job fail.
-    pub unusable_contributions: Counter,
-    /// The length of the positions, which shows whether they carry their seeds.
-    pub sealed_position_bytes: Counter,
-    /// Units of query budget that were returned, since their jobs opened no verdict.
-    pub refunded_queries: Counter,
     pub delivered_callbacks: Counter,
     pub failed_callbacks: Counter,
 }
@@ -49,9 +33,6 @@ impl AgentMetrics {
             |outcome| counter!("bulwark_agent_callback_attempts_total", "outcome" => outcome);
         // A rate misses the first event of a counter that does not exist before it.
         counter!("bulwark_transport_lagging_input_calls_total").increment(0);
-        for reason in ContributionFailureReason::REFUSALS {
-            register_contributions(reason.as_str()).increment(0);
-        }
         Self {
             accepted_submissions: submissions("accepted"),
             incomplete_submissions: counter!("bulwark_agent_incomplete_submissions_total"),
@@ -62,20 +43,8 @@ impl AgentMetrics {
             unknown_submissions: submissions("unknown"),
             submission_duration: histogram!("bulwark_agent_submission_duration_seconds"),
             discarded_collections: counter!("bulwark_agent_discarded_collections_total"),
-            contributions: register_contributions(CONTRIBUTED_OUTCOME),
-            synced_contributions: counter!("bulwark_agent_synced_contributions_total"),
-            unusable_contributions: counter!("bulwark_agent_unusable_contributions_total"),
-            sealed_position_bytes: counter!("bulwark_agent_sealed_position_bytes_total"),
-            refunded_queries: counter!("bulwark_agent_refunded_queries_total"),
             delivered_callbacks: callbacks("delivered"),
             failed_callbacks: callbacks("failed"),
-        }
-    }
-
-    pub fn record_contribution(&self, outcome: &'static str) {
-        match outcome {
-            CONTRIBUTED_OUTCOME => self.contributions.increment(1),
-            _ => register_contributions(outcome).increment(1),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bulwark_contributor::Positions;
 use bulwark_positions::{Lookup, Position, PositionError};
 use bulwark_types::{
     book::{BookAgreement, BookClaim, BookRefusal, BookVersion},
@@ -72,21 +73,28 @@ impl Agent {
         }
     }
 
-    /// Returns the position of `borrower_id`, and the claim under which `shard` admits it.
-    pub async fn look_up_position(
+    /// Returns the positions of `borrower_ids` in one book, and the claim under which `shard` admits it.
+    pub async fn read_book(
         &self,
-        borrower_id: &BorrowerId,
+        borrower_ids: &[&BorrowerId],
         shard: ShardId,
-    ) -> Result<(Position, Option<BookClaim>), LookupError> {
+    ) -> Result<Positions, LookupError> {
         let mut refused_version = None;
         loop {
-            let Lookup { position, version } =
-                self.contributor.positions.get_position(borrower_id).await?;
+            let Lookup { positions, version } = self
+                .contributor
+                .positions
+                .get_positions(borrower_ids)
+                .await?;
+            let build_positions = |book_claim| Positions {
+                amounts: Vec::from_iter(positions.iter().map(Position::get_amounts)).into(),
+                book_claim,
+            };
             let Some(version) = version else {
-                return Ok((position, None));
+                return Ok(build_positions(None));
             };
             match self.claim_book(version, shard).await {
-                Ok(claim) => return Ok((position, Some(claim))),
+                Ok(claim) => return Ok(build_positions(Some(claim))),
                 // The source may have switched since the lookup, or have a copy of the newest book.
                 Err(BookRefusal::Superseded { .. })
                     if refused_version.replace(version) != Some(version) =>

@@ -1,15 +1,13 @@
 //! Answers a submitter's request for this bank's sealed position.
 
 mod answer;
-mod budget_keys;
-mod charging;
-mod digests;
+mod collection;
 mod server;
 mod siblings;
-mod uses;
 
 use std::{sync::Arc, time::Duration};
 
+use bulwark_contributor::{BorrowerHasher, Host, timing::MAX_TIME_TO_DEADLINE_MS};
 use bulwark_journal::{JobRequest, Query};
 use bulwark_messages::{
     agent_api::{ContributionRequest, ContributionResponse},
@@ -17,15 +15,12 @@ use bulwark_messages::{
 };
 use bulwark_node::Readiness;
 use bulwark_types::{
-    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, borrower_id::BorrowerId, ids::BankId, job::JobHeader,
-    time::Timestamp,
+    MAX_CONTRIBUTOR_COUNT, borrower_id::BorrowerId, ids::BankId, job::JobHeader, time::Timestamp,
 };
 use tokio::time::Instant;
 
-use self::budget_keys::derive_budget_keys;
 pub use self::{
     answer::answer_request,
-    digests::BorrowerDigests,
     server::serve_agents,
     siblings::{hand_over_budget, share_budget_forever},
 };
@@ -33,15 +28,12 @@ use crate::{
     agent::Agent,
     candidates::{find_operated_candidate, has_usable_group, list_independent_groups},
     contributor::Refusal,
+    contributor_host::DIRECTORY_TIMEOUT,
     readers::ALL_MEMBERS_MASK,
     shard::{Shard, ShardView},
-    submit_error::PolicyUnavailable,
 };
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How far two banks' estimates of ledger time can differ.
-const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
 
 /// Sets `query` once the request is valid, unless it is the bank's own, which can read its book without
 /// probing. Adds the waits for this agent's own storage to `storage_time`.
@@ -55,17 +47,22 @@ async fn build_contribution(
     let header = &request.header;
     check_request(agent, sender, request)?;
     let topology = agent.get_topology();
-    let schemes = &(topology.settings.get_id_schemes().cloned()).unwrap_or_default();
     let borrower_id = &topology.settings.parse_borrower_id(&request.borrower_id)?;
     let ledger_time = check_deadline(agent, header).await?;
     (agent.wait_for_verified_secret(header.job_id).await).map_err(|_| Refusal::UnverifiedSecret)?;
     if sender != agent.bank {
         check_candidates(agent, header).await?;
         *query = Some(Query {
-            keys: derive_budget_keys(agent, sender, borrower_id, schemes),
+            keys: BorrowerHasher::new(&agent.get_secret(), &topology.settings).derive_budget_keys(
+                sender,
+                borrower_id,
+                agent.contributor.core.former_format.as_ref(),
+            ),
             request: JobRequest {
                 job_id: header.get_submission_id(),
                 deadline: header.deadline,
+                attempt: 0,
+                recovery_id: None,
                 since: ledger_time,
                 history: None,
             },
@@ -82,8 +79,7 @@ async fn check_deadline(agent: &Agent, header: &JobHeader) -> Result<Timestamp, 
         let view = view.ok_or(Refusal::LedgerUnavailable)?;
         Ok::<_, Refusal>(view.clock.get_time_at(Instant::now()))
     };
-    let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end()) + MAX_CLOCK_DIFFERENCE_MS;
-    let is_too_early = |time: Timestamp| time.add_ms(max_timeout_ms) < header.deadline;
+    let is_too_early = |time: Timestamp| time.add_ms(MAX_TIME_TO_DEADLINE_MS) < header.deadline;
     let deadline = Instant::now() + DIRECTORY_TIMEOUT;
     let view = shard.get_view(deadline).await;
     let mut time = get_time(view)?;
@@ -167,19 +163,6 @@ async fn check_readers(agent: &Agent, header: &JobHeader) -> Result<Vec<u8>, Ref
     }
 }
 
-fn check_policy(agent: &Agent, header: &JobHeader) -> Result<(), Refusal> {
-    if agent.get_policies().get_for_job(header).is_some() {
-        return Ok(());
-    }
-    let policy = &header.get_valid_subject()?.policy;
-    Err(match agent.select_policy(&policy.name) {
-        Err(PolicyUnavailable::VersionNotApproved { version, .. }) if version == policy.version => {
-            Refusal::MissingPolicyVersion(policy.clone())
-        }
-        _ => Refusal::PolicyNotApproved(header.policy_digest),
-    })
-}
-
 fn check_request(
     agent: &Agent,
     sender: BankId,
@@ -213,7 +196,7 @@ fn check_request(
     } else if borrower_commitment != subject.borrower_commitment {
         "the borrower ID contradicts the header's borrower_commitment"
     } else {
-        return check_policy(agent, header);
+        return agent.check_approval(&subject.policy, header.policy_digest);
     };
     Err(Refusal::InvalidRequest(cause))
 }
@@ -225,23 +208,13 @@ async fn seal_position(
     storage_time: &mut Duration,
 ) -> Result<ContributionResponse, Refusal> {
     let reader_masks = check_readers(agent, header).await?;
-    let contributor = &agent.contributor;
+    let (core, borrower_ids) = (&agent.contributor.core, [borrower_id]);
     // The book is in memory, so no wait depends on the borrower.
-    let lookup = agent.look_up_position(borrower_id, agent.get_job_shard(header.job_id).id);
-    let (position, claim) = (contributor
-        .delay_meter
-        .measure_wait(storage_time, lookup)
-        .await)
-        .map_err(|error| contributor.log_error(&error, error.get_refusal()))?;
-    // The job's failure names no bank, so only this one learns that it is at fault.
-    if !position.is_usable() {
-        agent.metrics.unusable_contributions.increment(1);
-        if contributor.error_log.try_acquire() {
-            let (submitter, job_id) = (header.submitter, header.job_id);
-            tracing::error!(%submitter, %job_id, "the borrower's position is unusable, so the job fails");
-        }
-    }
-    let input = agent.seal_position(header, position.get_amounts(), claim)?;
+    let lookup = agent.look_up_positions(&borrower_ids, agent.get_job_shard(header.job_id).id);
+    let positions = core.delay_meter.measure_wait(storage_time, lookup).await?;
+    core.report_if_unusable(&positions.amounts[0], header.submitter, header.job_id);
+    let input = agent.seal_position(header, positions.amounts[0], positions.book_claim)?;
+    (core.metrics.sealed_position_bytes).increment(input.0.len() as u64);
     Ok(
         match reader_masks.iter().all(|&mask| mask == ALL_MEMBERS_MASK) {
             true => ContributionResponse::Sealed(input),

@@ -1,41 +1,24 @@
 //! What a bank keeps in order to contribute: its positions and its journal.
 
-mod delay;
 mod former_format;
 mod journal_thread;
-mod refusal;
 
 use std::sync::Arc;
 
+pub use bulwark_contributor::{JournalUnavailable, Refusal};
 use bulwark_journal::{Limits, Settings};
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_types::{ids::AgentId, outage::MIN_DOWN_DELAY};
-use tokio::{sync::watch, time::timeout};
+use tokio::time::timeout;
 
-use self::{delay::DelayMeter, former_format::FormerFormat, journal_thread::JournalThread};
-pub use self::{journal_thread::JournalUnavailable, refusal::Refusal};
-use crate::{config::AgentConfig, log_limit::LogLimit, positions::PositionSource};
-
-/// What the tasks that share the budget with the bank's other agents wait for.
-#[derive(Default)]
-pub struct SiblingSignals {
-    /// A charge awaits an exchange.
-    pub exchange_needed: watch::Sender<()>,
-    /// A register in the shards may need a write.
-    pub register_needed: watch::Sender<()>,
-    /// A sibling or a shard has answered or failed, which can decide a waiting request.
-    pub state_changed: watch::Sender<()>,
-}
+use self::{former_format::open_former_format, journal_thread::JournalThread};
+use crate::{config::AgentConfig, positions::PositionSource};
 
 /// The bank's positions, and the records of who asked for them.
 pub struct Contributor {
     pub positions: Arc<PositionSource>,
     pub journal: JournalThread,
-    pub signals: SiblingSignals,
-    /// `None` unless an earlier release has counted queries under a declared ID format.
-    pub former_format: Option<FormerFormat>,
-    pub delay_meter: DelayMeter,
-    pub error_log: LogLimit,
+    pub core: bulwark_contributor::Contributor,
 }
 
 impl Contributor {
@@ -55,7 +38,7 @@ impl Contributor {
             && !data_directory.join("query-budget.watermark").exists();
         let format_path = data_directory.join("query-budget/former-format");
         let former_format =
-            FormerFormat::open(&format_path, is_upgrade.then_some(&topology.settings));
+            open_former_format(&format_path, is_upgrade.then_some(&topology.settings));
         let fingerprint =
             (context.root_secret.borrow()).derive_bytes("bulwark v1 journal fingerprint", &[]);
         let settings = Settings {
@@ -77,19 +60,8 @@ impl Contributor {
                 id.bank,
                 context.topology.clone(),
             )?,
-            signals: SiblingSignals::default(),
-            former_format,
-            delay_meter: DelayMeter::default(),
-            error_log: LogLimit::default(),
+            core: bulwark_contributor::Contributor::new(id.bank, former_format),
         })
-    }
-
-    /// Logs `error`, which stays inside the bank, and returns `refusal`.
-    pub fn log_error(&self, error: impl std::fmt::Display, refusal: Refusal) -> Refusal {
-        if self.error_log.try_acquire() {
-            tracing::error!(%error, "cannot contribute");
-        }
-        refusal
     }
 
     /// Sets or clears the faults of the journal and the query budget.

@@ -102,7 +102,7 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
             false => agent.reachability.get_delay().as_millis().try_into(),
         };
         let heartbeat = Heartbeat {
-            contribution_delay_ms: (agent.contributor.delay_meter.get_delay_ms(now))
+            contribution_delay_ms: (agent.contributor.core.delay_meter.get_delay_ms(now))
                 .max(inbound_delay_ms.unwrap_or(u32::MAX)),
             is_saturated: utilization >= SATURATED_UTILIZATION || starvation.is_starved(),
             has_fault: agent.readiness.has_fault(),

@@ -13,6 +13,7 @@ mod callbacks;
 mod candidates;
 mod contribution;
 mod contributor;
+mod contributor_host;
 mod credentials;
 mod heartbeats;
 mod history;

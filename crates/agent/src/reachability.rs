@@ -35,7 +35,7 @@ struct State {
 pub struct Reachability(Mutex<State>);
 
 impl Reachability {
-    /// Records a message on a connection that another bank has opened.
+    /// Records a message on a connection that another bank or a replica has opened.
     pub fn record_contact(&self) {
         let state = &mut *self.0.lock();
         (state.contacted_at, state.open_requests) = (Some(Instant::now()), None);

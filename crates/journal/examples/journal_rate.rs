@@ -44,6 +44,8 @@ fn build_row(borrower: u64, job: u64, now: HostTime) -> Row {
                 job_id,
                 deadline: now.wall_time.add_ms(3000),
                 since: now.wall_time,
+                attempt: 0,
+                recovery_id: None,
                 history: None,
             },
         }),

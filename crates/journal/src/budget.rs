@@ -57,6 +57,16 @@ pub struct Query {
     pub request: JobRequest,
 }
 
+/// The charge that pays for a query.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Payment {
+    pub sequence: u64,
+    /// The budget time at which its unit was first charged.
+    pub charged_at: Timestamp,
+    /// Whether it is a later attempt of a charged job.
+    pub may_exceed_capacity: bool,
+}
+
 /// A kind of value in the table. Holds and further budgets are further kinds.
 pub trait Entry: Serialize + DeserializeOwned {
     const KIND: u8;
@@ -72,7 +82,9 @@ impl Entry for Peak {
 
 /// Where the entries are kept.
 pub trait Table {
+    /// Returns the entry of the kind `T` with `key`.
     fn read_entry<T: Entry>(&self, key: &BucketKey) -> Result<Option<T>>;
+    /// Replaces the entry of the kind `T` with `key`.
     fn write_entry<T: Entry>(&mut self, key: &BucketKey, entry: &T);
 }
 
@@ -252,25 +264,28 @@ impl<T: Table> Budgets<'_, T> {
         Ok(peak)
     }
 
-    /// Decides on `query`, and with `is_committed` counts it. A new charge gets `sequence`. Returns the
-    /// sequence number of the charge that pays for the query.
+    /// Decides on `query`, and with `is_committed` counts it. A new charge gets `sequence`.
     pub fn charge_query(
         &mut self,
         Query { keys, request }: &Query,
         sequence: u64,
         is_committed: bool,
-    ) -> Result<Result<u64, Denial>> {
+    ) -> Result<Result<Payment, Denial>> {
         let (bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
         let capacity = self.limits.get_capacity();
         let floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
         Ok(
             match bucket.build_charge(request, sequence, floor, self.limits) {
                 Ok(charge) => {
-                    let sequence = charge.sequence;
+                    let payment = Payment {
+                        sequence: charge.sequence,
+                        charged_at: charge.floor.time,
+                        may_exceed_capacity: bucket.has_earlier_attempt(&charge),
+                    };
                     if is_committed {
                         self.merge_charge(keys, bucket, peak, charge);
                     }
-                    Ok(sequence)
+                    Ok(payment)
                 }
                 // The submitter's own queries must not read as an outage.
                 Err(Denial::Exhausted(_))

@@ -23,13 +23,14 @@ mod siblings;
 pub mod timing;
 
 pub use budget::{
-    BucketKey, BudgetKeys, Charge, Denial, JobRequest, Limits, Query, build_bucket_key,
+    BucketKey, BudgetKeys, Charge, Denial, JobRequest, Limits, Query, Table, build_bucket_key,
 };
 pub use clock::{HostTime, Uptime, format_date};
 pub use error::JournalError;
 pub use export::export_audit_lines;
 pub use journal::{
-    ExchangeMessage, Journal, PendingExchange, Row, Settings, request_loss_acceptance,
+    ExchangeMessage, Files, Journal, MemoryJournal, MemoryTable, PendingExchange, Row, Settings,
+    request_loss_acceptance,
 };
 pub use record::{AuditRow, Outcome};
 pub use siblings::{Release, Ticket};

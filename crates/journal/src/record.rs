@@ -92,6 +92,8 @@ pub enum Outcome {
     InvalidCandidates,
     OperatedCandidate,
     InvalidRequest,
+    /// A recorded contribution has not left, and will be requested again.
+    Deferred,
 }
 
 impl From<ContributionFailureReason> for Outcome {

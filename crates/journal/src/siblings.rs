@@ -36,7 +36,7 @@ use bulwark_types::{
     },
 };
 
-use crate::budget::{Bucket, BucketKey, Level, Limits};
+use crate::budget::{Bucket, BucketKey, Level, Limits, Payment};
 
 type Modes = [SiblingMode; MAX_AGENT_COUNT as usize];
 
@@ -46,12 +46,11 @@ pub struct Ticket {
     /// Identifies the budget.
     pub key: BucketKey,
     pub(crate) sequence: u64,
-    /// Whether an older charge of this agent pays, so that `sequence` gives it no priority.
-    pub(crate) is_retry: bool,
+    pub(crate) payment: Payment,
 }
 
-/// The decision on a [`Ticket`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// The decision on a [`Ticket`]. A later wait needs more of the shards than an earlier one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Release {
     /// The contribution may leave.
     Granted,
@@ -285,23 +284,26 @@ impl Siblings {
         floor: Level,
         limits: Limits,
     ) -> Release {
-        let last_sequence = if ticket.is_retry {
-            u64::MAX
-        } else {
-            ticket.sequence
-        };
+        // An older charge of this agent pays for a retry, so its `sequence` gives it no priority.
+        let is_retry = ticket.payment.sequence != ticket.sequence;
+        let last_sequence = if is_retry { u64::MAX } else { ticket.sequence };
         let priority_sequence = self.priority_sequence.max(self.get_unconfirmed_sequence());
         let last_id = (last_sequence, self.agent_index).max((priority_sequence, u8::MAX));
         let query_count = bucket.count_selected(floor.time, limits, |charge| {
             (charge.sequence, charge.origin) <= last_id
+                // The excess of a later attempt takes no unit from an older charge.
+                && !(charge.floor.time >= ticket.payment.charged_at
+                    && bucket.has_earlier_attempt(charge))
         });
         // The exchange may have brought a sibling's floor.
-        let min_count = if ticket.is_retry {
+        let min_count = if is_retry {
             0.0
         } else {
             floor.query_count + 1.0
         };
-        if !limits.get_capacity().can_hold(query_count.max(min_count)) {
+        if !limits.get_capacity().can_hold(query_count.max(min_count))
+            && !ticket.payment.may_exceed_capacity
+        {
             return Release::Exhausted;
         }
         let unconfirmed = Vec::from_iter(self.links.iter().filter_map(|(&index, link)| {

@@ -52,10 +52,11 @@ impl Position {
     }
 }
 
-/// The answer of a source about one borrower.
+/// The answer of a source about some borrowers, from one book.
 pub struct Lookup {
-    /// Zero if the bank has no record, and [`Position::UNUSABLE`] after any fault that depends on the borrower.
-    pub position: Position,
+    /// For each borrower: zero if the bank has no record, and [`Position::UNUSABLE`] after any fault that
+    /// depends on the borrower.
+    pub positions: Vec<Position>,
     /// Of the book that answered. A source that is always current has none.
     pub version: Option<BookVersion>,
 }

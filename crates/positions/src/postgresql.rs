@@ -185,12 +185,15 @@ impl PostgresqlSource {
         })
     }
 
-    /// Returns the position of `borrower_id`. Neither an error nor the duration depends on the borrower.
-    pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Lookup, PostgresqlError> {
+    /// Returns the positions of `borrower_ids`, after one barrier. Neither an error nor a wait depends on them.
+    pub async fn get_positions(
+        &self,
+        borrower_ids: &[&BorrowerId],
+    ) -> Result<Lookup, PostgresqlError> {
         let rules = self.context.build_rules(&self.topology.borrow())?;
         let active = self.barrier.wait_for_book(&rules).await?;
         Ok(Lookup {
-            position: active.book.get_position(borrower_id),
+            positions: (borrower_ids.iter().map(|id| active.book.get_position(id))).collect(),
             version: active.date.map(|(version, _)| version),
         })
     }

@@ -34,7 +34,7 @@ enum Backend {
     Postgresql(Box<PostgresqlSource>),
 }
 
-/// Looks up a borrower's position.
+/// Looks up borrowers' positions.
 pub struct PositionSource(Backend);
 
 impl PositionSource {
@@ -71,17 +71,21 @@ impl PositionSource {
         Ok(source)
     }
 
-    /// Returns the position of `borrower_id`.
-    pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Lookup, PositionError> {
-        let (position, version) = match &self.0 {
-            Backend::Empty => (Position::default(), None),
+    /// Returns the positions of `borrower_ids`.
+    pub async fn get_positions(
+        &self,
+        borrower_ids: &[&BorrowerId],
+    ) -> Result<Lookup, PositionError> {
+        let (positions, version) = match &self.0 {
+            Backend::Empty => (vec![Position::default(); borrower_ids.len()], None),
             Backend::Csv(file) => {
                 let book = file.get_book().await?;
-                (book.get_position(borrower_id), Some(book.get_version()))
+                let positions = borrower_ids.iter().map(|id| book.get_position(id));
+                (positions.collect(), Some(book.get_version()))
             }
-            Backend::Postgresql(source) => return Ok(source.get_position(borrower_id).await?),
+            Backend::Postgresql(source) => return Ok(source.get_positions(borrower_ids).await?),
         };
-        Ok(Lookup { position, version })
+        Ok(Lookup { positions, version })
     }
 
     /// Returns the versions of the books that the source has validated, or `None` if its books have none.

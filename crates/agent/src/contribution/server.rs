@@ -1,21 +1,21 @@
-//! Serves the requests of other agents.
+//! Serves the requests of other agents, and the calls of replicas.
 //!
-//! One task has them all, so no request wakes another thread or competes for a lock. A request that
-//! waits, as for the journal's sync, delays no other.
+//! One task has all requests of agents, so none wakes another thread or competes for a lock. A replica's call
+//! has many rows, and gets its own task. A request that waits, as for the journal's sync, delays no other.
 
 use std::{iter, pin::pin, sync::Arc, time::Duration};
 
 use bulwark_messages::agent_api::{AgentRequest, ContributionReply, ContributionResponse};
-use bulwark_transport::{Inbox, Incoming};
+use bulwark_transport::{Channel, Inbox, Incoming};
 use bulwark_types::{ids::NodeId, wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     task::{coop::unconstrained, yield_now},
     time::sleep,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use super::{answer::build_reply, siblings::answer_exchange};
+use super::{answer::build_reply, collection::answer_collection_call, siblings::answer_exchange};
 use crate::{agent::Agent, contributor::Refusal, probes::send_probe};
 
 /// Well above another bank's valid request, so that a request in progress holds little memory.
@@ -40,10 +40,10 @@ pub async fn serve_agents(agent: Arc<Agent>, inbox: Inbox, stop: CancellationTok
     }
 }
 
-async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
+async fn serve_batches(agent: &Arc<Agent>, inbox: Inbox, stop: &CancellationToken) {
     let (mut inbox, mut stopped) = (Some(inbox), pin!(stop.cancelled()));
     let mut requests = FuturesUnordered::new();
-    let mut request_count = 0;
+    let (mut request_count, collection_calls) = (0, TaskTracker::new());
     loop {
         tokio::select! {
             biased;
@@ -58,12 +58,19 @@ async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
                 let others = iter::from_fn(|| inbox.as_mut()?.try_recv());
                 for incoming in iter::once(first).chain(others).take(MAX_BATCH_COUNT) {
                     request_count += 1;
-                    requests.push(serve_request(agent, incoming));
+                    if incoming.channel == Channel::Batch {
+                        let agent = agent.clone();
+                        collection_calls.spawn(async move { answer_collection_call(&agent, incoming).await });
+                    } else {
+                        requests.push(serve_request(agent, incoming));
+                    }
                 }
             }
-            else => return,
+            else => break,
         }
     }
+    collection_calls.close();
+    collection_calls.wait().await;
 }
 
 /// Returns `None` if it sends no response.

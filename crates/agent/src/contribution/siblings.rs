@@ -3,17 +3,14 @@
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
-use bulwark_journal::{
-    Release, Ticket,
-    timing::{
-        DETACHMENT_TIMEOUT, EXCHANGE_INTERVAL, EXCHANGE_TIMEOUT, HANDOVER_TIMEOUT,
-        REGISTER_INTERVAL, RELEASE_TIMEOUT, RETRY_DELAY,
-    },
+use bulwark_journal::timing::{
+    DETACHMENT_TIMEOUT, EXCHANGE_INTERVAL, EXCHANGE_TIMEOUT, HANDOVER_TIMEOUT, REGISTER_INTERVAL,
+    RETRY_DELAY,
 };
 use bulwark_messages::agent_api::AgentRequest;
 use bulwark_transport::Channel;
 use bulwark_types::{
-    ids::{AgentId, BankId, NodeId, ShardId},
+    ids::{AgentId, NodeId, ShardId},
     topology::Topology,
     wire,
 };
@@ -24,76 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::uses::refund_unused_charges;
-use crate::{
-    agent::Agent,
-    contributor::{JournalUnavailable, Refusal},
-};
-
-/// Returns once the contribution of `ticket` may leave. After a refusal, its charge is withdrawn.
-pub async fn wait_for_release(
-    agent: &Agent,
-    submitter: BankId,
-    ticket: Ticket,
-) -> Result<(), Refusal> {
-    let result = wait_for_decision(agent, submitter, ticket).await;
-    if result.is_err() {
-        (agent
-            .contributor
-            .journal
-            .run_without_sync(move |journal| journal.withdraw_charge(ticket)))
-        .await?;
-    }
-    result
-}
-
-async fn wait_for_decision(
-    agent: &Agent,
-    submitter: BankId,
-    ticket: Ticket,
-) -> Result<(), Refusal> {
-    let (journal, signals) = (&agent.contributor.journal, &agent.contributor.signals);
-    let (deadline, mut changes) = (
-        Instant::now() + RELEASE_TIMEOUT,
-        signals.state_changed.subscribe(),
-    );
-    signals.exchange_needed.send_replace(());
-    let mut has_asked_for_refunds = false;
-    loop {
-        let refusal = match (journal
-            .run_without_sync(move |journal| journal.decide_release(ticket)))
-        .await?
-        {
-            Release::Granted => return Ok(()),
-            Release::Exhausted => return Err(Refusal::BudgetExhausted),
-            Release::AwaitsSibling => Refusal::LedgerUnavailable,
-            Release::AwaitsDetachment => {
-                signals.register_needed.send_replace(());
-                Refusal::LedgerUnavailable
-            }
-            Release::AwaitsFence { has_share } => {
-                signals.register_needed.send_replace(());
-                // A refund can make room in the share, whether or not the fence succeeds.
-                if !std::mem::replace(&mut has_asked_for_refunds, true) {
-                    let charges = journal.run_without_sync(move |journal| {
-                        journal.list_refundable_charges(&ticket.key)
-                    });
-                    refund_unused_charges(agent, submitter, ticket.key, charges.await?).await?;
-                    continue;
-                }
-                if has_share {
-                    Refusal::BudgetExhausted
-                } else {
-                    Refusal::NoBudgetUnits
-                }
-            }
-        };
-        if Instant::now() >= deadline {
-            return Err(refusal);
-        }
-        drop(timeout_at(deadline, changes.changed()).await);
-    }
-}
+use crate::{agent::Agent, contributor::JournalUnavailable};
 
 /// Answers the `request` of the authenticated `sibling`.
 pub async fn answer_exchange(agent: &Agent, sibling: AgentId, request: &[u8]) -> Option<Bytes> {
@@ -130,7 +58,7 @@ async fn set_responsive(agent: &Agent, sibling: AgentId, is_responsive: bool) {
         let has_changed = journal.set_responsive(sibling.index, is_responsive);
         Ok(has_changed || (is_responsive && !journal.is_attached()))
     });
-    let signals = &agent.contributor.signals;
+    let signals = &agent.contributor.core.signals;
     if let Ok(true) = update.await {
         signals.register_needed.send_replace(());
     }
@@ -138,7 +66,7 @@ async fn set_responsive(agent: &Agent, sibling: AgentId, is_responsive: bool) {
 }
 
 async fn exchange_journals_forever(agent: Arc<Agent>, sibling: AgentId) {
-    let mut requests = agent.contributor.signals.exchange_needed.subscribe();
+    let mut requests = agent.contributor.core.signals.exchange_needed.subscribe();
     loop {
         requests.mark_unchanged();
         let mut exchange = pin!(exchange_until_complete(&agent, sibling));
@@ -149,7 +77,12 @@ async fn exchange_journals_forever(agent: Arc<Agent>, sibling: AgentId) {
             Ok(None) => sleep(RETRY_DELAY).await,
             Err(_) => {
                 exchange.await;
-                agent.contributor.signals.state_changed.send_replace(());
+                agent
+                    .contributor
+                    .core
+                    .signals
+                    .state_changed
+                    .send_replace(());
             }
         }
     }
@@ -191,14 +124,19 @@ async fn update_register(
         if has_failed {
             return Ok(false);
         }
-        agent.contributor.signals.state_changed.send_replace(());
+        agent
+            .contributor
+            .core
+            .signals
+            .state_changed
+            .send_replace(());
         (has_read, has_written, records_sequence) = (true, write.is_some(), false);
     }
 }
 
 async fn update_register_forever(agent: Arc<Agent>, shard: ShardId) {
     let (mut requests, mut due_at) = (
-        agent.contributor.signals.register_needed.subscribe(),
+        agent.contributor.core.signals.register_needed.subscribe(),
         Instant::now(),
     );
     loop {
@@ -237,7 +175,7 @@ pub async fn share_budget_forever(agent: Arc<Agent>, mut topology: watch::Receiv
 
 /// Gives a stopping agent's siblings its last charges, so that they can use the whole budget without it.
 pub async fn hand_over_budget(agent: &Agent) {
-    let (journal, signals) = (&agent.contributor.journal, &agent.contributor.signals);
+    let (journal, signals) = (&agent.contributor.journal, &agent.contributor.core.signals);
     let mut changes = signals.state_changed.subscribe();
     signals.exchange_needed.send_replace(());
     let attachment = async {

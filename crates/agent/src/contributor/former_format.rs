@@ -1,78 +1,32 @@
-//! The declaration of IDs under which release b509b2b counted this agent's queries.
-//!
-//! Its buckets have no record under a reduced key. After a change of the declaration, they are found
-//! by listing the texts that the former one allows for an ID.
+//! Stores the [`FormerFormat`] at the upgrade, since the topology can change afterwards.
 
 use std::{fs, path::Path};
 
 use anyhow::anyhow;
+use bulwark_contributor::FormerFormat;
 use bulwark_storage::replace_file;
-use bulwark_types::{
-    borrower_id::{BorrowerId, BorrowerIdFormat, IdSchemes},
-    topology::ClusterSettings,
-};
-use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
+use bulwark_types::topology::ClusterSettings;
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum FormerFormat {
-    Pattern(BorrowerIdFormat),
-    /// The schemes that replaced the pattern at the upgrade.
-    Schemes(IdSchemes),
-}
-
-impl FormerFormat {
-    /// Returns the declaration that is saved at `path`. If there is none, saves that of `upgrade_settings`
-    /// first. An error does not stop the agent, since only a later change of the declaration needs the file.
-    pub fn open(path: &Path, upgrade_settings: Option<&ClusterSettings>) -> Option<Self> {
-        let read_file = || {
-            if !path.try_exists()? {
-                let Some(format) = upgrade_settings.and_then(Self::from_settings) else {
-                    return Ok(None);
-                };
-                replace_file(path, &serde_json::to_vec(&format)?)?;
-            }
-            serde_json::from_slice(&fs::read(path)?)
-                .map_err(|_| anyhow!("the file is not a declaration of borrower IDs"))
-        };
-        read_file().unwrap_or_else(|error| {
+/// Returns the declaration that is saved at `path`. If there is none, saves that of `upgrade_settings`
+/// first. An error does not stop the agent, since only a later change of the declaration needs the file.
+pub fn open_former_format(
+    path: &Path,
+    upgrade_settings: Option<&ClusterSettings>,
+) -> Option<FormerFormat> {
+    let read_file = || {
+        if !path.try_exists()? {
+            let Some(format) = upgrade_settings.and_then(FormerFormat::from_settings) else {
+                return Ok(None);
+            };
+            replace_file(path, &serde_json::to_vec(&format)?)?;
+        }
+        serde_json::from_slice(&fs::read(path)?)
+            .map_err(|_| anyhow!("the file is not a declaration of borrower IDs"))
+    };
+    read_file().unwrap_or_else(|error| {
             tracing::error!(%error, path = %path.display(), "cannot open the former ID format, so a change of borrower_id_schemes can restore the queries from before the upgrade");
             None
         })
-    }
-
-    fn from_settings(settings: &ClusterSettings) -> Option<Self> {
-        match &settings.borrower_id_schemes {
-            schemes if schemes.is_declared() => Some(Self::Schemes(schemes.clone())),
-            _ => settings.borrower_id_format.clone().map(Self::Pattern),
-        }
-    }
-
-    /// Lists the key texts under which b509b2b may have counted `borrower_id`. Under unchanged
-    /// `schemes`, these are its other spellings, such as the padded ones.
-    pub fn list_former_keys(
-        &self,
-        borrower_id: &BorrowerId,
-        reduced_text: &str,
-        schemes: &IdSchemes,
-    ) -> Vec<Zeroizing<String>> {
-        let former_schemes = match self {
-            Self::Pattern(format) => format.get_schemes().ok(),
-            Self::Schemes(schemes) => Some(schemes),
-        };
-        let mut texts = schemes.list_expansions(reduced_text);
-        texts.retain(|text| schemes.parse_cell(text) == Ok(borrower_id.get_borrower_key()));
-        let changed_schemes = former_schemes.filter(|&former| former != schemes);
-        for text in (changed_schemes.iter()).flat_map(|former| former.list_expansions(reduced_text))
-        {
-            if !texts.contains(&text) {
-                texts.push(text);
-            }
-        }
-        texts.retain(|text| **text != borrower_id.as_key_text());
-        texts
-    }
 }
 
 #[cfg(test)]
@@ -80,48 +34,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-
-    fn build_format(pattern: &str) -> BorrowerIdFormat {
-        serde_json::from_value(json!({"pattern": pattern})).unwrap()
-    }
-
-    #[test]
-    fn former_keys_are_the_other_spellings_and_the_texts_of_a_changed_format() {
-        for (former_pattern, pattern, id, reduced_text, expected_texts) in [
-            (
-                None,
-                r"[0-9]{1,2}\.?[0-9]{6}-[0-9K]",
-                "7.654321-K",
-                "7654321k",
-                &["07.654321-k", "07654321-k", "7.654321-k"][..],
-            ),
-            (None, "[0-9]{2}|[0-9]{4}", "12", "12", &[]),
-            (None, "[0-9]{9}", "012345678", "12345678", &[]),
-            (
-                Some("[0-9]{3}-[0-9]{2}-[0-9]{4}"),
-                "[0-9]{9}",
-                "012345678",
-                "12345678",
-                &["012-34-5678"],
-            ),
-            (
-                Some("[0-9]{2}|[0-9]{4}"),
-                "[0-9]{3}",
-                "012",
-                "12",
-                &["0012", "12"],
-            ),
-            (Some(".+"), "b-[0-9]{1,3}", "b-7", "b7", &["b-007", "b-07"]),
-        ] {
-            let former = FormerFormat::Pattern(build_format(former_pattern.unwrap_or(pattern)));
-            let schemes = build_format(pattern).get_schemes().unwrap().clone();
-            let id = schemes.parse_request(id).unwrap();
-            let texts = former.list_former_keys(&id, reduced_text, &schemes);
-            let mut texts = Vec::from_iter(texts.iter().map(|text| text.as_str()));
-            texts.sort_unstable();
-            assert_eq!(texts, expected_texts, "{pattern}");
-        }
-    }
 
     #[test]
     fn first_saved_format_stays_and_a_damaged_file_is_ignored() {
@@ -133,13 +45,13 @@ mod tests {
         for [first, second] in [[0, 1], [1, 0]].map(|pair| pair.map(|index| &settings[index])) {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("format");
-            assert_eq!(FormerFormat::open(&path, None), None);
+            assert_eq!(open_former_format(&path, None), None);
             let expected = FormerFormat::from_settings(first).unwrap();
             for settings in [Some(first), Some(second), None] {
-                assert_eq!(FormerFormat::open(&path, settings).unwrap(), expected);
+                assert_eq!(open_former_format(&path, settings).unwrap(), expected);
             }
             fs::write(&path, "{").unwrap();
-            assert_eq!(FormerFormat::open(&path, None), None);
+            assert_eq!(open_former_format(&path, None), None);
         }
     }
 }

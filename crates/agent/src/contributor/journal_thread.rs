@@ -13,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bulwark_contributor::JournalUnavailable;
 use bulwark_journal::{HostTime, Journal, JournalError, Settings, timing::MAINTENANCE_INTERVAL};
 use bulwark_types::{TIMEOUT_RANGE_MS, ids::BankId, outage::MIN_DOWN_DELAY, topology::Topology};
 use parking_lot::Mutex;
@@ -21,19 +22,13 @@ use tokio::sync::{oneshot, watch};
 /// Bounds the size of a frame.
 const MAX_BATCH_COUNT: usize = 4096;
 
-/// Sends the result of an operation.
-type Reply = Box<dyn FnOnce() + Send>;
-/// Returns its reply, unless it has sent it. Dropping either fails the caller.
-type Operation = Box<dyn FnOnce(&mut Journal) -> Result<Option<Reply>, JournalError> + Send>;
+/// Sends its output, and returns the channel that reports the sync. Dropping either fails the caller.
+type Operation = Box<dyn FnOnce(&mut Journal) -> Result<oneshot::Sender<()>, JournalError> + Send>;
 
 enum Message {
     Run(Operation),
     Close(oneshot::Sender<()>),
 }
-
-/// The journal is not open, or has failed during the operation. [`JournalThread::describe_error`] has the cause.
-#[derive(Debug, Clone, Copy)]
-pub struct JournalUnavailable;
 
 #[derive(Default)]
 struct Status {
@@ -121,10 +116,10 @@ impl Worker {
         }
         let mut replies = Vec::new();
         for operation in operations {
-            replies.extend(operation(journal)?);
+            replies.push(operation(journal)?);
         }
         journal.sync_rows()?;
-        replies.into_iter().for_each(|reply| reply());
+        replies.into_iter().for_each(|reply| _ = reply.send(()));
         Ok(())
     }
 
@@ -185,33 +180,22 @@ impl JournalThread {
         Ok(Self { queue, status })
     }
 
-    async fn run_operation<T: Send + 'static>(
+    /// Returns the output of `operation`, and a future that ends once all that it has staged would outlast a power loss.
+    pub async fn run_operation<T: Send + 'static>(
         &self,
-        waits_for_sync: bool,
         operation: impl FnOnce(&mut Journal) -> Result<T, JournalError> + Send + 'static,
-    ) -> Result<T, JournalUnavailable> {
+    ) -> Result<(T, impl Future<Output = Result<(), JournalUnavailable>>), JournalUnavailable> {
         if self.status.lock().is_refusing() {
             return Err(JournalUnavailable);
         }
-        let (sender, receiver) = oneshot::channel();
+        let ((output_sender, output), (sync_sender, sync)) =
+            (oneshot::channel(), oneshot::channel());
         drop(self.queue.send(Message::Run(Box::new(move |journal| {
-            let output = operation(journal)?;
-            let reply = move || drop(sender.send(output));
-            if waits_for_sync {
-                return Ok(Some(Box::new(reply)));
-            }
-            reply();
-            Ok(None)
+            drop(output_sender.send(operation(journal)?));
+            Ok(sync_sender)
         }))));
-        receiver.await.map_err(|_| JournalUnavailable)
-    }
-
-    /// Returns the output of `operation` once all that it has staged would outlast a power loss.
-    pub async fn run_and_sync<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&mut Journal) -> Result<T, JournalError> + Send + 'static,
-    ) -> Result<T, JournalUnavailable> {
-        self.run_operation(true, operation).await
+        let output = output.await.map_err(|_| JournalUnavailable)?;
+        Ok((output, async { sync.await.map_err(|_| JournalUnavailable) }))
     }
 
     /// Returns the output of `operation` at once.
@@ -219,7 +203,7 @@ impl JournalThread {
         &self,
         operation: impl FnOnce(&mut Journal) -> Result<T, JournalError> + Send + 'static,
     ) -> Result<T, JournalUnavailable> {
-        self.run_operation(false, operation).await
+        Ok(self.run_operation(operation).await?.0)
     }
 
     /// Returns why no request can be recorded.

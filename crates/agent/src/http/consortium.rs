@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Json, body::Body, extract::State};
+use bulwark_contributor::BorrowerHasher;
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_types::{
     ids::{BankId, Digest},
@@ -17,7 +18,7 @@ use super::{
     extract::{Identifier, read_json},
     problem::{Problem, ProblemCode},
 };
-use crate::{agent::Agent, contribution::BorrowerDigests};
+use crate::agent::Agent;
 
 /// Returns the public key of every group that the cluster has ever had.
 #[utoipa::path(
@@ -261,7 +262,8 @@ pub async fn get_borrower_digest(
     body: Body,
 ) -> Result<Json<BorrowerDigest>, Problem> {
     let query = read_json::<BorrowerQuery>(body).await?;
-    let digests = BorrowerDigests::list_distinct(&agent, &query.borrower_id);
+    let hasher = BorrowerHasher::new(&agent.get_secret(), &agent.get_topology().settings);
+    let digests = hasher.list_digests(&query.borrower_id);
     Ok(Json(BorrowerDigest {
         borrower_digest: digests[0],
         digests,

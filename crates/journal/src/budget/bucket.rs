@@ -30,7 +30,7 @@ pub enum ChargeState {
     Carried(f64),
 }
 
-/// One agent's contributions to one job. Only that agent adds deadlines; any agent can settle it.
+/// One agent's contributions to one attempt of a job. Only that agent adds deadlines; any agent can settle it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Charge {
     /// A Lamport timestamp.
@@ -41,8 +41,11 @@ pub struct Charge {
     pub job_id: JobId,
     /// The ledger time before which no contribution to the job existed.
     pub since: Timestamp,
-    /// The deadline of the job's first request. Charges with this and `job_id` in common cost one unit.
+    /// The deadline of the job's first request. Charges cost one unit if they have this, `job_id`, `attempt`
+    /// and `recovery_id` in common.
     pub(crate) unit_deadline: Timestamp,
+    pub(crate) attempt: u8,
+    pub(crate) recovery_id: Option<u64>,
     /// The deadlines of the contributions: ranges, in milliseconds after `since`.
     pub(crate) deadline_ranges: Vec<(u64, u64)>,
     /// The number of requests that the charge has paid for.
@@ -59,7 +62,7 @@ impl Charge {
             job_id: self.job_id,
             since: self.since.add_ms(first_ms),
             last_deadline: self.since.add_ms(last_ms),
-            attempt: 0,
+            attempt: self.attempt,
         })
     }
 
@@ -76,6 +79,8 @@ impl Charge {
             job_id: JobId::default(),
             since: Timestamp::default(),
             unit_deadline: Timestamp::default(),
+            attempt: 0,
+            recovery_id: None,
             deadline_ranges: Vec::new(),
             request_count: 0,
             floor,
@@ -93,6 +98,7 @@ impl Charge {
 
     fn shares_unit(&self, other: &Self) -> bool {
         (self.unit_deadline, self.job_id) == (other.unit_deadline, other.job_id)
+            && (self.attempt, self.recovery_id) == (other.attempt, other.recovery_id)
             && self.has_unit()
             && other.has_unit()
     }
@@ -140,7 +146,11 @@ pub struct JobRequest {
     pub job_id: JobId,
     /// The job's deadline, in ledger time.
     pub deadline: Timestamp,
-    /// No job with this contribution is admitted before this ledger time.
+    /// The job's earlier leases that may have opened a verdict.
+    pub attempt: u8,
+    /// The recovery ID of the job's shard, if it is known. After a recovery, an attempt can be leased again.
+    pub recovery_id: Option<u64>,
+    /// No job with this contribution is leased before this ledger time.
     pub since: Timestamp,
     /// What the job's shard has stated during this request.
     pub history: Option<HistoryBounds>,
@@ -267,6 +277,7 @@ impl Bucket {
             (limits.agent_index, 1000 * u64::from(limits.window_seconds));
         let charges = self.charges.iter().filter(|charge| {
             charge.job_id == request.job_id
+                && (charge.attempt, charge.recovery_id) == (request.attempt, request.recovery_id)
                 && charge.state != ChargeState::Refunded
                 && !charge.deadline_ranges.is_empty()
                 && time.get_ms_since(charge.floor.time) < window_ms
@@ -294,6 +305,18 @@ impl Bucket {
         }
     }
 
+    /// Returns whether the job of `charge` has paid for an earlier attempt. An acknowledged job must get its
+    /// verdict, so `charge` may then exceed the capacity, and the excess delays later units.
+    pub fn has_earlier_attempt(&self, charge: &Charge) -> bool {
+        self.charges.iter().any(|other| {
+            other.attempt < charge.attempt
+                && (other.job_id, other.recovery_id) == (charge.job_id, charge.recovery_id)
+                && other.state != ChargeState::Refunded
+                && (other.list_spans())
+                    .any(|span| (span.since..=span.last_deadline).contains(&charge.unit_deadline))
+        })
+    }
+
     /// Returns the new or extended charge that pays for `request`. A new one gets `sequence`. `floor` is
     /// the current lower bound on the level.
     pub fn build_charge(
@@ -307,6 +330,8 @@ impl Bucket {
             job_id: request.job_id,
             since: request.since.min(request.deadline),
             unit_deadline: request.deadline,
+            attempt: request.attempt,
+            recovery_id: request.recovery_id,
             state: ChargeState::Refundable,
             ..Charge::build_carried(sequence, limits.agent_index, floor, 0.0)
         };
@@ -323,7 +348,9 @@ impl Bucket {
                 let query_count = self
                     .count_queries(floor.time, limits)
                     .max(floor.query_count);
-                if !limits.get_capacity().can_hold(query_count + 1.0) {
+                if !limits.get_capacity().can_hold(query_count + 1.0)
+                    && !self.has_earlier_attempt(&charge)
+                {
                     return Err(Denial::Exhausted(self.list_refundable_charges()));
                 }
             }
@@ -366,10 +393,13 @@ impl Bucket {
                 .drain_until(time, limits.compute_share(origin)))
             .query_count
         });
-        let query_count = (share_counts.sum::<f64>()).min(limits.get_capacity().query_count);
+        let capacity = limits.get_capacity();
+        let query_count = (share_counts.sum::<f64>()).min(capacity.query_count);
         self.base = match is_superseded {
             true => other.base,
-            false => Level { query_count, time },
+            // Later attempts can have raised either base above the capacity.
+            false => (Level { query_count, time }.raise_to(self.base, capacity))
+                .raise_to(other.base, capacity),
         };
     }
 

@@ -67,7 +67,7 @@ impl Journal {
         let (mut position, mut skipped_count) = match page.end {
             Cursor::Log(position, count) => (position, count),
             Cursor::Scan(position, after) => {
-                for entry in self.index.scan_entries(after) {
+                for entry in self.storage.index.scan_entries(after) {
                     let (key, value) = entry?;
                     let record = BudgetRecord::from_entry(key.kind, key.bucket_key, &value);
                     charge_count += record.as_ref().map_or(1, count_charges);
@@ -83,10 +83,13 @@ impl Journal {
             }
         };
         let mut open_segment = None;
-        while position != self.log.get_end() && charge_count < MAX_PAGE_CHARGE_COUNT {
+        while position != self.storage.log.get_end() && charge_count < MAX_PAGE_CHARGE_COUNT {
             if open_segment.is_none() {
-                open_segment = (self.log.open_segment(position.segment, position.offset)?)
-                    .filter(|segment| position.offset == 0 || segment.position == position);
+                open_segment = (self
+                    .storage
+                    .log
+                    .open_segment(position.segment, position.offset)?)
+                .filter(|segment| position.offset == 0 || segment.position == position);
             }
             let Some(segment) = &mut open_segment else {
                 return Ok(false);
@@ -116,7 +119,10 @@ impl Journal {
             // Frames without charges count too, since reading them delays other requests.
             (position, charge_count) = (segment.position, charge_count + 1);
         }
-        (page.end, page.is_last) = (Cursor::Log(position, 0), position == self.log.get_end());
+        (page.end, page.is_last) = (
+            Cursor::Log(position, 0),
+            position == self.storage.log.get_end(),
+        );
         Ok(true)
     }
 
@@ -124,7 +130,7 @@ impl Journal {
         loop {
             let mut page = Page {
                 start,
-                end: start.unwrap_or(Cursor::Scan(self.log.get_end(), None)),
+                end: start.unwrap_or(Cursor::Scan(self.storage.log.get_end(), None)),
                 is_last: false,
                 records: Vec::new(),
             };

@@ -58,6 +58,8 @@ pub fn build_query(borrower: u32, job: u32) -> Query {
             job_id: build_job_id(job),
             deadline: LEDGER_TIME.add_ms(3000),
             since: LEDGER_TIME,
+            attempt: 0,
+            recovery_id: None,
             history: None,
         },
     }

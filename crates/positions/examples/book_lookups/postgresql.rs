@@ -140,7 +140,7 @@ pub fn run_benchmark(workload: Workload, options: Options) -> Result<()> {
     let wait_for_generation = |generation| {
         let lookup = support::wait_until(|| source.look_up(&format_borrower_id(0)));
         assert_eq!(
-            lookup.position.get_amounts(),
+            lookup.positions[0].get_amounts(),
             workload.compute_position(0, generation)
         );
     };
@@ -150,7 +150,7 @@ pub fn run_benchmark(workload: Workload, options: Options) -> Result<()> {
     let run_lookups = |name: &str, seconds: u64| {
         let get_position = |id| {
             let source = source.inner.clone();
-            async move { Ok(source.get_position(&id).await?.position) }
+            async move { Ok(source.get_positions(&[&id]).await?.positions.remove(0)) }
         };
         let writer = writer_runtime.spawn(run_writer(
             server.get_owner_connection(),

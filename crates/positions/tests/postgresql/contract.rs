@@ -188,7 +188,7 @@ fn invalid_amount_fails_only_its_borrower() {
         for source in [&follower, &server.open_source(SNAPSHOTS)] {
             source.assert_balance(CUSTOMER, 500);
             assert!(
-                !wait_until(|| source.look_up(DEBTOR)).position.is_usable(),
+                !wait_until(|| source.look_up(DEBTOR)).positions[0].is_usable(),
                 "{amounts}"
             );
         }

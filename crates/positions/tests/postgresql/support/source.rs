@@ -192,12 +192,12 @@ impl Source {
     pub fn look_up(&self, borrower_id: &str) -> Result<Lookup, String> {
         (self
             .runtime
-            .block_on(self.inner.get_position(&self.parse_id(borrower_id))))
+            .block_on(self.inner.get_positions(&[&self.parse_id(borrower_id)])))
         .map_err(|error| error.to_string())
     }
 
     pub fn read_balance(&self, borrower_id: &str) -> Result<u64, String> {
-        Ok(self.look_up(borrower_id)?.position.get_amounts()[0])
+        Ok(self.look_up(borrower_id)?.positions[0].get_amounts()[0])
     }
 
     /// Asserts that the first answer is `expected`. Errors may precede it, and no other balance.

@@ -1,18 +1,25 @@
 //! Why this bank does not contribute.
 
-use bulwark_messages::agent_api::{ContributionFailure, ContributionFailureReason};
-use bulwark_sealing::SealError;
+use bulwark_messages::{
+    agent_api::{ContributionFailure, ContributionFailureReason},
+    batch_api::RowFailure,
+};
+use bulwark_sealing::{DecryptError, SealError};
 use bulwark_types::{
+    batch::RowSet,
     borrower_id::BorrowerIdError,
     ids::{Digest, GroupId, ShardId},
     policy::PolicyId,
     subject::SubjectError,
 };
 
-use super::JournalUnavailable;
+/// The journal is not open, or has failed during the operation.
+#[derive(Debug, Clone, Copy)]
+pub struct JournalUnavailable;
 
 /// The submitter receives the message, so no variant depends on what the bank knows of the borrower.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum Refusal {
     #[error("the request is invalid: {0}")]
     InvalidRequest(&'static str),
@@ -50,6 +57,8 @@ pub enum Refusal {
         "it has other keys than the members of candidate group {0}, and another group can read its input"
     )]
     AvoidableKeyMismatch(GroupId),
+    #[error("its topology and the submitter's have different keys")]
+    UnknownKey,
     #[error("it has no connection to most other banks")]
     Isolated,
     #[error("its topology lacks shard {0}, which is in use")]
@@ -71,11 +80,12 @@ impl Refusal {
         )
     }
 
-    /// Returns whether the submitter has not caused this, so that the agent signs an outage statement.
-    pub fn has_statement(&self) -> bool {
+    /// Returns whether the submitter has not caused this, so that the bank may be missing from its check.
+    pub fn allows_omission(&self) -> bool {
         self.get_reason().is_outage() || self.is_mismatch() || *self == Self::NoBudgetUnits
     }
 
+    /// Returns the name in problem documents, audit lines and metrics.
     pub fn get_reason(&self) -> ContributionFailureReason {
         match self {
             Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
@@ -87,6 +97,7 @@ impl Refusal {
             Self::InvalidCandidates(_)
             | Self::KeyMismatch(_)
             | Self::AvoidableKeyMismatch(_)
+            | Self::UnknownKey
             | Self::Isolated
             | Self::MissingShard(_) => ContributionFailureReason::InvalidCandidates,
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
@@ -116,4 +127,44 @@ impl From<Refusal> for ContributionFailure {
             detail: refusal.to_string(),
         }
     }
+}
+
+impl From<DecryptError> for Refusal {
+    fn from(error: DecryptError) -> Self {
+        match error {
+            DecryptError::UnknownKey => Self::UnknownKey,
+            DecryptError::Invalid => Self::InvalidRequest(
+                "its ciphertext contradicts the row's fields or its borrower_commitment",
+            ),
+        }
+    }
+}
+
+impl From<Refusal> for RowFailure {
+    fn from(refusal: Refusal) -> Self {
+        let build_failure = match refusal {
+            Refusal::KeyMismatch(_)
+            | Refusal::InvalidCandidates(
+                SealError::UnknownGroup(_) | SealError::InvalidSealingKey(_),
+            ) => Self::UnusableGroup,
+            Refusal::UnknownKey => Self::UnknownKey,
+            _ if refusal.allows_omission() => Self::Unavailable,
+            _ => Self::Refused,
+        };
+        build_failure(refusal.into())
+    }
+}
+
+/// Returns the `failures` of a vote, given each failure with its row's index.
+pub fn group_failures(
+    failures: impl IntoIterator<Item = (usize, RowFailure)>,
+) -> Vec<(RowSet, RowFailure)> {
+    let mut groups = Vec::<(RowSet, RowFailure)>::new();
+    for (row_index, failure) in failures {
+        match groups.iter_mut().find(|(_, other)| *other == failure) {
+            Some((rows, _)) => rows.insert(row_index),
+            None => groups.push((RowSet::from_iter([row_index]), failure)),
+        }
+    }
+    groups
 }

@@ -4,13 +4,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bulwark_types::outage::MIN_OUTAGE_DELAY_MS;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// How long a slow outage counts without a further request.
-const OUTAGE_LIFETIME: Duration = Duration::from_secs(10);
-const MIN_OUTAGE_DELAY: Duration = Duration::from_millis(MIN_OUTAGE_DELAY_MS as u64);
+use crate::timing::{MIN_OUTAGE_DELAY, OUTAGE_LIFETIME};
 
 #[derive(Default)]
 struct State {

@@ -1,0 +1,142 @@
+//! Gives the contributor the agent's configuration, book, journal and network.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_contributor::{GroupReaders, Host, JournalUnavailable, Positions, Refusal};
+use bulwark_journal::{Files, Journal, JournalError};
+use bulwark_messages::ledger_api::{ContributionSpan, ContributionUse, HistoryBounds};
+use bulwark_transport::Channel;
+use bulwark_types::{
+    batch::{BatchHeader, BatchPolicy},
+    borrower_id::BorrowerId,
+    ids::{BankId, Digest, NodeId, ShardId, WorkerId},
+    keys::RootSecret,
+    policy::PolicyId,
+    time::Timestamp,
+    topology::Topology,
+};
+use bytes::Bytes;
+use rand::CryptoRng;
+use tokio::time::Instant;
+
+use crate::{agent::Agent, ledger::LedgerError, shard::ShardView, submit_error::PolicyUnavailable};
+
+/// How long a contribution waits for a newer directory.
+pub const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+impl Agent {
+    /// Checks that the bank has the policy file with `id` and `digest`.
+    pub fn check_approval(&self, id: &PolicyId, digest: Digest) -> Result<(), Refusal> {
+        if (self.get_policies().get_by_digest(&digest))
+            .is_some_and(|policy| policy.name == id.name && policy.version == id.version)
+        {
+            return Ok(());
+        }
+        Err(match self.select_policy(&id.name) {
+            Err(PolicyUnavailable::VersionNotApproved { version, .. }) if version == id.version => {
+                Refusal::MissingPolicyVersion(id.clone())
+            }
+            _ => Refusal::PolicyNotApproved(digest),
+        })
+    }
+
+    fn log_ledger_error(&self, error: LedgerError) -> Refusal {
+        self.contributor
+            .core
+            .log_error(error, Refusal::LedgerUnavailable)
+    }
+}
+
+impl Host for Agent {
+    type Storage = Files;
+
+    fn get_topology(&self) -> Arc<Topology> {
+        self.get_topology()
+    }
+
+    fn get_secret(&self) -> Arc<RootSecret> {
+        self.get_secret()
+    }
+
+    fn create_rng(&self) -> impl CryptoRng {
+        rand::rng()
+    }
+
+    fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp> {
+        self.shards.get(shard).ok()?.get_ledger_time()
+    }
+
+    fn is_isolated(&self) -> bool {
+        self.reachability.is_isolated()
+    }
+
+    fn check_policy(&self, policy: &BatchPolicy) -> Result<(), Refusal> {
+        self.check_approval(&policy.id, policy.digest)
+    }
+
+    async fn wait_for_verified_secret(&self, shard: ShardId) -> Result<(), Refusal> {
+        (self.secret_evidence.wait_until_verified(shard).await)
+            .map_err(|_| Refusal::UnverifiedSecret)
+    }
+
+    async fn find_group_readers(&self, header: &BatchHeader) -> Result<GroupReaders, Refusal> {
+        let (id, group) = (header.id.shard, header.group);
+        let shard = self.shards.get(id).map_err(|_| Refusal::MissingShard(id))?;
+        let find_readers = |view: Option<Arc<ShardView>>| {
+            let view = view.ok_or(Refusal::LedgerUnavailable)?;
+            let mask = self.find_readers(&view).find_contribution_mask(group);
+            Ok(GroupReaders {
+                mask: mask.ok_or(Refusal::KeyMismatch(group))?,
+                table_id: shard.get_seed_table_id(group),
+            })
+        };
+        match find_readers(shard.get_newest_view()) {
+            Err(_) => find_readers(shard.refresh_view(Instant::now() + DIRECTORY_TIMEOUT).await),
+            readers => readers,
+        }
+    }
+
+    async fn look_up_positions(
+        &self,
+        borrower_ids: &[&BorrowerId],
+        shard: ShardId,
+    ) -> Result<Positions, Refusal> {
+        (self.read_book(borrower_ids, shard).await)
+            .map_err(|error| self.contributor.core.log_error(&error, error.get_refusal()))
+    }
+
+    fn send_to_worker(&self, worker: WorkerId, message: Bytes) {
+        // A member that lacks an input asks its peers and the leader.
+        self.network
+            .send(NodeId::Worker(worker), Channel::Batch, message)
+            .ok();
+    }
+
+    async fn run_journal<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Journal) -> Result<T, JournalError> + Send + 'static,
+    ) -> Result<(T, impl Future<Output = Result<(), JournalUnavailable>>), JournalUnavailable> {
+        self.contributor.journal.run_operation(operation).await
+    }
+
+    async fn check_contributions(
+        &self,
+        shard: ShardId,
+        submitter: BankId,
+        spans: &[ContributionSpan],
+    ) -> Result<Vec<ContributionUse>, Refusal> {
+        let call = async {
+            self.shards
+                .get(shard)?
+                .ledger
+                .check_contributions(submitter, spans)
+                .await
+        };
+        call.await.map_err(|error| self.log_ledger_error(error))
+    }
+
+    async fn get_history_bounds(&self, shard: ShardId) -> Result<HistoryBounds, Refusal> {
+        let call = async { self.shards.get(shard)?.ledger.get_history_bounds().await };
+        call.await.map_err(|error| self.log_ledger_error(error))
+    }
+}

@@ -1,0 +1,99 @@
+//! The keyed hashes under which the audit log and the query budgets record a borrower ID.
+
+mod budget_keys;
+
+use bulwark_journal::{AuditRow, Outcome};
+use bulwark_types::{
+    borrower_id::{IdSchemes, canonicalize_id},
+    ids::{BankId, Digest, JobId},
+    keys::RootSecret,
+    topology::ClusterSettings,
+};
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
+use zeroize::Zeroizing;
+
+/// Hashes IDs under one root secret and one declaration of schemes.
+pub struct BorrowerHasher {
+    secret: RootSecret,
+    schemes: IdSchemes,
+    /// `None` for free-form IDs.
+    format_hash: Option<u32>,
+}
+
+impl BorrowerHasher {
+    /// Under a pattern without a conversion, every request is refused, and recorded like a free-form ID.
+    pub fn new(secret: &RootSecret, settings: &ClusterSettings) -> Self {
+        let schemes = settings.get_id_schemes().cloned().unwrap_or_default();
+        let encode_schemes = || serde_json::to_vec(&schemes).expect("schemes are serializable");
+        Self {
+            secret: secret.clone(),
+            format_hash: (schemes.is_declared()).then(|| xxh3_64(&encode_schemes()) as u32),
+            schemes,
+        }
+    }
+
+    fn derive_digest(&self, text: &str) -> Digest {
+        Digest(*(self.secret).derive_bytes("bulwark v1 borrower digest", text.as_bytes()))
+    }
+
+    /// Returns the audit line of a contribution. An ID without a canonical form is hashed as it is.
+    pub fn build_audit_row(&self, submitter: BankId, job_id: JobId, borrower_id: &str) -> AuditRow {
+        let canonical_id = canonicalize_id(borrower_id).unwrap_or(borrower_id.into());
+        let derive_key_digests = |_, key_text: &str| {
+            let reduced_text = reduce_key_text(key_text);
+            (
+                (key_text != canonical_id).then(|| self.derive_digest(key_text)),
+                (*reduced_text != key_text).then(|| self.derive_digest(&reduced_text)),
+            )
+        };
+        let (search_digest, reduced_digest) = (self
+            .schemes
+            .parse_cell_with(borrower_id, derive_key_digests))
+        .unwrap_or_default();
+        AuditRow {
+            submitter,
+            job_id,
+            borrower_digest: self.derive_digest(&canonical_id),
+            spelling_digest: (canonical_id != borrower_id).then(|| self.derive_digest(borrower_id)),
+            search_digest,
+            reduced_digest,
+            format_hash: self.format_hash,
+            outcome: Outcome::Contributed,
+        }
+    }
+
+    /// Lists the distinct digests that the records of `borrower_id` can have, from the canonical one.
+    /// They also find those of its other templates, from before the schemes were declared or changed.
+    pub fn list_digests(&self, borrower_id: &str) -> Vec<Digest> {
+        let schemes = &self.schemes;
+        let spellings = (schemes.parse_request(borrower_id))
+            .map_or(Vec::new(), |id| schemes.list_spellings(&id));
+        let derive_digest = |text: &str| self.derive_digest(text);
+        let list_digests = |text: &str| {
+            [
+                canonicalize_id(text).map(|text| derive_digest(&text)),
+                Ok(derive_digest(text)),
+                schemes.parse_cell_with(text, |_, text| derive_digest(text)),
+                IdSchemes::default().parse_cell_with(text, |_, text| derive_digest(text)),
+            ]
+        };
+        std::iter::once(borrower_id)
+            .chain(spellings.iter().map(|text| text.as_str()))
+            .flat_map(list_digests)
+            .flatten()
+            .unique()
+            .collect()
+    }
+}
+
+/// Removes what one declaration can require and another ignore: punctuation, and the leading zeros of
+/// the first number. The query budget stores a hash of the result.
+fn reduce_key_text(key_text: &str) -> Zeroizing<String> {
+    let (mut reduced, mut has_digit) = (Zeroizing::new(key_text.to_owned()), false);
+    reduced.retain(|character| {
+        has_digit |= matches!(character, '1'..='9');
+        !character.is_ascii_punctuation() && (has_digit || character != '0')
+    });
+    reduced
+}

@@ -1,0 +1,341 @@
+//! Answers the leader's request for the bank's positions in some rows of a batch.
+//!
+//! Each row has its own result, and all share one version of the book. The voted input has a position
+//! for exactly the rows that the vote does not list as failed.
+
+use std::time::Duration;
+
+use bulwark_journal::{JobRequest, Query, Row};
+use bulwark_messages::{
+    batch_api::{PositionRequest, RowFailure, Vote},
+    ledger_api::HistoryBounds,
+};
+use bulwark_sealing::{BorrowerCipher, DecryptError, SealError, Sealer, VALUE_COUNT};
+use bulwark_types::{
+    MAX_ATTEMPT_COUNT, MAX_CONTRIBUTOR_COUNT,
+    batch::{BatchRow, MAX_ROW_COUNT, RowSet, WrappedKey},
+    book::BookClaim,
+    borrower_id::BorrowerId,
+    ids::Digest,
+    time::Timestamp,
+    topology::Topology,
+};
+use futures::future::join_all;
+use itertools::izip;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use zeroize::Zeroizing;
+
+use super::{
+    Contributor,
+    charging::{Decision, RowRequest},
+};
+use crate::{
+    borrower_hasher::BorrowerHasher,
+    host::{GroupReaders, Host},
+    refusal::{Refusal, group_failures},
+    timing::MAX_TIME_TO_DEADLINE_MS,
+};
+
+struct CheckedRow {
+    row: Row,
+    borrower_id: Result<BorrowerId, Refusal>,
+}
+
+/// What is sealed, unless the budget refuses it.
+#[derive(Default)]
+struct FramePositions {
+    readers: GroupReaders,
+    /// For each row. `None` for a refused one.
+    amounts: Zeroizing<Vec<Option<[u64; VALUE_COUNT]>>>,
+    book_claim: Option<BookClaim>,
+}
+
+/// Applies `refusal` to those of `rows` that have no earlier one.
+fn refuse_rows<'a>(rows: impl IntoIterator<Item = &'a mut CheckedRow>, refusal: &Refusal) {
+    for row in rows.into_iter().filter(|row| row.borrower_id.is_ok()) {
+        row.borrower_id = Err(refusal.clone());
+    }
+}
+
+fn select_contributed_rows(decisions: &[Decision]) -> RowSet {
+    (0..decisions.len())
+        .filter(|&index| decisions[index] == Decision::Contributed)
+        .collect()
+}
+
+impl Contributor {
+    /// Checks the public fields of `row`. `time` is a lower bound on ledger time.
+    fn check_row(
+        &self,
+        topology: &Topology,
+        request: &PositionRequest,
+        row: &BatchRow,
+        time: Timestamp,
+    ) -> Result<(), Refusal> {
+        let asked_banks = request.header.get_asked_banks(row);
+        let cause = if asked_banks.len() > MAX_CONTRIBUTOR_COUNT
+            || !asked_banks.is_sorted_by(|a, b| a < b)
+        {
+            "the contributors are too many, repeated or not in ascending order"
+        } else if asked_banks.binary_search(&self.bank).is_err() {
+            "the bank is not one of the job's contributors"
+        } else if row.named_contributors.is_some() && topology.settings.requires_consortium_wide() {
+            "the job names its contributors, and the topology has require_consortium_wide"
+        } else if topology.get_job_shard(row.job_id) != request.header.id.shard {
+            // The job's own shard would prove the contribution unused.
+            "the job belongs to another shard than the batch"
+        } else if usize::from(row.attempt) >= MAX_ATTEMPT_COUNT {
+            "the job has too many attempts"
+        } else if row.deadline > time.add_ms(MAX_TIME_TO_DEADLINE_MS) {
+            "the deadline is beyond the longest timeout"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::InvalidRequest(cause))
+    }
+
+    /// Decrypts each row's borrower, and makes the checks that need no I/O.
+    fn check_rows(
+        &self,
+        host: &impl Host,
+        request: &PositionRequest,
+        keys: &[WrappedKey],
+    ) -> Vec<CheckedRow> {
+        let (header, topology, secret) = (&request.header, host.get_topology(), host.get_secret());
+        let mut cipher =
+            (self.cipher).lock_keys(&secret, || BorrowerCipher::new(self.bank, &secret));
+        let plaintexts = Vec::from_iter(izip!(&header.rows, &request.borrowers, keys).map(
+            |(row, borrower, key)| cipher.decrypt_borrowers(&topology, header, row, borrower, key),
+        ));
+        drop(cipher);
+        let hasher = BorrowerHasher::new(&secret, &topology.settings);
+        let policy_results = Vec::from_iter(
+            header
+                .policies
+                .iter()
+                .map(|policy| host.check_policy(policy)),
+        );
+        // A request that has waited out a pause of this agent must not use up the budget.
+        let time =
+            (host.get_ledger_time(header.id.shard).unwrap_or_default()).max(request.ledger_time);
+        let parse_borrower = |row: &BatchRow, ids: Result<&[String], DecryptError>| {
+            self.check_row(&topology, request, row, time)?;
+            let [id] = ids? else {
+                return Err(Refusal::InvalidRequest(
+                    "the job must have exactly one borrower",
+                ));
+            };
+            (policy_results.get(usize::from(row.policy_index)).cloned())
+                .ok_or(Refusal::InvalidRequest("policy_index is out of range"))??;
+            let borrower_id = topology.settings.parse_borrower_id(id)?;
+            (time <= row.deadline)
+                .then_some(borrower_id)
+                .ok_or(Refusal::DeadlinePassed)
+        };
+        let check_row = |(row, ids): (&BatchRow, &Result<Zeroizing<Vec<String>>, DecryptError>)| {
+            let ids = ids
+                .as_ref()
+                .map(|ids| ids.as_slice())
+                .map_err(|&error| error);
+            let borrower_id = parse_borrower(row, ids);
+            // A bank can read its own book without probing.
+            let charged_id = (borrower_id.as_ref().ok()).filter(|_| row.submitter != self.bank);
+            let query = charged_id.map(|id| Query {
+                keys: hasher.derive_budget_keys(row.submitter, id, self.former_format.as_ref()),
+                request: JobRequest {
+                    job_id: row.get_submission_id(),
+                    deadline: row.deadline,
+                    attempt: row.attempt,
+                    recovery_id: Some(header.id.recovery_id),
+                    since: request.ledger_time,
+                    history: Some(HistoryBounds {
+                        complete_since: request.history_complete_since,
+                        retention_ms: request.retention_ms,
+                    }),
+                },
+            });
+            let audited_id = ids.unwrap_or_default().first().map_or("", String::as_str);
+            let policy = header.policies.get(usize::from(row.policy_index));
+            let row = Row {
+                policy_digest: policy.map(|policy| policy.digest).unwrap_or_default(),
+                audit: hasher.build_audit_row(row.submitter, row.job_id, audited_id),
+                query,
+            };
+            CheckedRow { row, borrower_id }
+        };
+        header.rows.iter().zip(&plaintexts).map(check_row).collect()
+    }
+
+    /// Reads the positions of the `rows` without a refusal. An error concerns them all.
+    async fn read_positions(
+        &self,
+        host: &impl Host,
+        request: &PositionRequest,
+        rows: &mut [CheckedRow],
+        storage_time: &mut Duration,
+    ) -> Result<FramePositions, Refusal> {
+        let (header, shard) = (&request.header, request.header.id.shard);
+        if rows.iter().all(|row| row.borrower_id.is_err()) {
+            return Ok(FramePositions::default());
+        }
+        if let Err(refusal) = host.wait_for_verified_secret(shard).await {
+            // The keys of the budgets derive from that secret.
+            rows.iter_mut().for_each(|row| row.row.query = None);
+            return Err(refusal);
+        }
+        // Its heartbeats let any check omit an isolated bank, so none may get its contribution.
+        if host.is_isolated() {
+            let omissible_rows = rows
+                .iter_mut()
+                .zip(&header.rows)
+                .filter_map(|(checked, row)| {
+                    (row.named_contributors.is_none() && row.submitter != self.bank)
+                        .then_some(checked)
+                });
+            refuse_rows(omissible_rows, &Refusal::Isolated);
+        }
+        let readers = host.find_group_readers(header).await?;
+        if (host.get_topology().groups.get(&header.group)).is_none_or(|entry| entry.shard != shard)
+        {
+            return Err(SealError::UnknownGroup(header.group).into());
+        }
+        let ids = Vec::from_iter(rows.iter().flat_map(|row| &row.borrower_id));
+        // The book is in memory, so no wait depends on a borrower.
+        let lookup = host.look_up_positions(&ids, shard);
+        let positions = self.delay_meter.measure_wait(storage_time, lookup).await?;
+        let mut amounts = positions.amounts.iter();
+        let amounts = rows.iter().map(|CheckedRow { row, borrower_id }| {
+            borrower_id.as_ref().ok()?;
+            let amounts = amounts.next().expect("each borrower has a position");
+            self.report_if_unusable(amounts, row.audit.submitter, row.audit.job_id);
+            Some(*amounts)
+        });
+        Ok(FramePositions {
+            readers,
+            amounts: Zeroizing::new(amounts.collect()),
+            book_claim: positions.book_claim,
+        })
+    }
+
+    /// Seals the positions of `rows`, and sends the input. Returns its digest, unless `rows` is empty.
+    fn send_positions(
+        &self,
+        host: &impl Host,
+        request: &PositionRequest,
+        positions: &FramePositions,
+        rows: RowSet,
+    ) -> Result<Option<Digest>, SealError> {
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        let amounts = (positions.amounts.iter().enumerate())
+            .map(|(index, amounts)| amounts.filter(|_| rows.contains(index)));
+        let (amounts, secret) = (Zeroizing::new(Vec::from_iter(amounts)), host.get_secret());
+        let input = (self
+            .sealer
+            .lock_keys(&secret, || Sealer::new(self.bank, &secret)))
+        .seal_positions(
+            &host.get_topology(),
+            &request.header,
+            positions.readers.table_id,
+            &amounts,
+            &mut host.create_rng(),
+        )?;
+        (self.metrics.sealed_position_bytes).increment(input.get_input().0.len() as u64);
+        self.send_input(host, &request.header, request.member_mask, &input);
+        Ok(Some(input.get_digest()))
+    }
+
+    /// Lets each of `requests` wait for its refund or fence, until the first one is decided.
+    async fn charge_deferred_rows(
+        &self,
+        host: &impl Host,
+        requests: Vec<RowRequest>,
+        storage_time: Duration,
+    ) -> Vec<Decision> {
+        let deferral = &CancellationToken::new();
+        let charges = join_all(requests.into_iter().map(|request| async move {
+            let decisions =
+                (self.charge_rows(host, vec![request], deferral, storage_time, |_| {})).await;
+            deferral.cancel();
+            decisions
+        }));
+        charges.await.concat()
+    }
+
+    /// Answers `CollectionRequest::SealPositions` from a replica of the batch's shard.
+    pub async fn seal_positions(
+        &self,
+        host: &impl Host,
+        request: &PositionRequest,
+        keys: &[WrappedKey],
+    ) -> Vote {
+        let (requested_at, header) = (Instant::now(), &request.header);
+        let row_count = header.rows.len();
+        if row_count > MAX_ROW_COUNT || [request.borrowers.len(), keys.len()] != [row_count; 2] {
+            let refusal = Refusal::InvalidRequest(
+                "it has too many rows, or not one borrower and one key for each",
+            );
+            let decisions = vec![Decision::Refused(refusal); row_count.min(MAX_ROW_COUNT)];
+            return build_vote(None, &FramePositions::default(), decisions);
+        }
+        let (mut rows, mut storage_time) = (self.check_rows(host, request, keys), Duration::ZERO);
+        let positions = (self
+            .read_positions(host, request, &mut rows, &mut storage_time)
+            .await)
+            .inspect_err(|refusal| refuse_rows(&mut rows, refusal))
+            .unwrap_or_default();
+        let requests = Vec::from_iter(rows.into_iter().map(|row| RowRequest {
+            row: row.row,
+            refusal: row.borrower_id.err(),
+        }));
+        // A failed sync or a sibling can stop a row that is already sealed. The others then get a new input.
+        let (mut sealed_rows, mut digest) = (RowSet::default(), Ok(None));
+        let mut update_input = |decisions: &[Decision]| {
+            let rows = select_contributed_rows(decisions);
+            if std::mem::replace(&mut sealed_rows, rows) != rows {
+                digest = self.send_positions(host, request, &positions, rows);
+            }
+        };
+        let mut decisions = if request.may_wait {
+            self.charge_deferred_rows(host, requests, storage_time)
+                .await
+        } else {
+            let deferral = CancellationToken::new();
+            deferral.cancel();
+            (self.charge_rows(host, requests, &deferral, storage_time, &mut update_input)).await
+        };
+        update_input(&decisions);
+        if let Err(error) = &digest {
+            (sealed_rows.iter())
+                .for_each(|index| decisions[index] = Decision::Refused(error.clone().into()));
+        }
+        let submitters = header.rows.iter().map(|row| row.submitter);
+        self.record_decisions(requested_at, submitters.zip(&decisions));
+        build_vote(digest.unwrap_or_default(), &positions, decisions)
+    }
+}
+
+fn build_vote(
+    input_digest: Option<Digest>,
+    positions: &FramePositions,
+    decisions: Vec<Decision>,
+) -> Vote {
+    let failures =
+        decisions
+            .into_iter()
+            .enumerate()
+            .filter_map(|(index, decision)| match decision {
+                Decision::Contributed => None,
+                Decision::Refused(refusal) => Some((index, refusal.into())),
+                Decision::Deferred => Some((index, RowFailure::Deferred)),
+            });
+    Vote {
+        input_digest,
+        reader_mask: positions.readers.mask,
+        book_claim: positions.book_claim,
+        applications: Vec::new(),
+        failures: group_failures(failures),
+    }
+}

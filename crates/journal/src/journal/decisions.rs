@@ -1,0 +1,223 @@
+//! The journal's decisions, which need only its table of budgets.
+
+use bulwark_types::{
+    ids::ShardId,
+    sibling_register::{SiblingRegister, SiblingWrite},
+};
+
+use super::{Journal, Row};
+use crate::{
+    budget::{Bucket, BucketKey, Budgets, Charge, Denial, Level, Table},
+    clock::HostTime,
+    error::Result,
+    record::{Outcome, Record},
+    siblings::{Release, Ticket},
+};
+
+impl<S: Table> Journal<S> {
+    pub(super) fn build_exhausted_level(&self) -> Level {
+        Level {
+            query_count: self.limits.get_capacity().query_count,
+            time: self.clock.time,
+        }
+    }
+
+    pub(super) fn try_finish_catch_up(&mut self) {
+        let is_ready = |floor: &Level| {
+            self.siblings.has_exchanged_with_all()
+                || (floor.query_count == 0.0
+                    && !self.is_added_agent
+                    && self.siblings.is_first_start())
+        };
+        let Some(floor) = self.state.pending_floor.filter(is_ready) else {
+            return;
+        };
+        match (floor.query_count > 0.0).then(|| self.siblings.was_replicated()) {
+            Some(None) => return,
+            Some(Some(false)) => {
+                self.state.floor = self.state.floor.raise_to(floor, self.limits.get_capacity())
+            }
+            Some(Some(true)) | None => {}
+        }
+        self.siblings.record_catch_up(self.sequence);
+        (self.state.pending_floor, self.has_state_changed) = (None, true);
+    }
+
+    /// Sets the time of the following operations.
+    pub fn set_time(&mut self, now: HostTime) {
+        self.wall_time = now.wall_time;
+        self.clock.advance_to(now.uptime);
+    }
+
+    /// Returns the budget time, and the queries that every budget counts at least.
+    fn get_floor(&self) -> Level {
+        let (time, capacity) = (self.clock.time, self.limits.get_capacity());
+        let floors = self.state.siblings.values().map(|sibling| sibling.floor);
+        let counts = (floors.chain([self.state.floor]))
+            .map(|floor| floor.drain_until(time, capacity).query_count);
+        Level {
+            query_count: counts.fold(0.0, f64::max),
+            time,
+        }
+    }
+
+    pub(super) fn get_budgets(&mut self) -> Budgets<'_, S> {
+        Budgets {
+            floor: self.get_floor(),
+            limits: self.limits,
+            table: &mut self.storage,
+            records: &mut self.staged_budget_records,
+        }
+    }
+
+    /// Decides on `row`, and records it unless it is denied. Its answer must wait for [`Self::sync_rows`],
+    /// and then for the release of the ticket, if there is one.
+    pub fn stage_row(&mut self, row: &Row) -> Result<Result<Option<Ticket>, Denial>> {
+        let mut ticket = None;
+        if let Some(query) = &row.query {
+            if self.describe_catch_up(false).is_some() {
+                return Ok(Err(Denial::CatchingUp));
+            }
+            let (sequence, is_committed) =
+                (self.sequence + 1, row.audit.outcome == Outcome::Contributed);
+            let payment = match self
+                .get_budgets()
+                .charge_query(query, sequence, is_committed)?
+            {
+                Ok(payment) => payment,
+                Err(denial) => return Ok(Err(denial)),
+            };
+            if is_committed {
+                self.sequence = sequence;
+                ticket = (self.limits.agent_count > 1).then_some(Ticket {
+                    key: query.keys.key,
+                    sequence,
+                    payment,
+                });
+            }
+        }
+        match self.staged_requests.last_mut() {
+            Some(Record::Requests(digest, rows)) if *digest == row.policy_digest => {
+                rows.push(row.audit.clone())
+            }
+            _ => (self.staged_requests)
+                .push(Record::Requests(row.policy_digest, vec![row.audit.clone()])),
+        }
+        Ok(Ok(ticket))
+    }
+
+    /// Applies the ledger's `answers`, which say whether each charge of a [`Denial::Exhausted`] is unused,
+    /// to the budget of `key`. Returns the number of refunded charges.
+    pub fn settle_charges(
+        &mut self,
+        key: &BucketKey,
+        answers: Vec<(Charge, bool)>,
+    ) -> Result<usize> {
+        self.get_budgets().settle_charges(key, answers)
+    }
+
+    fn describe_catch_up(&self, includes_responsive: bool) -> Option<String> {
+        if self.state.pending_floor.is_some() {
+            return Some("the journal is new, outdated or damaged, so the agent must catch up from all of the bank's other agents".into());
+        }
+        if !self.siblings.is_verified() {
+            return Some("neither a shard nor all of the bank's other agents have answered".into());
+        }
+        (self.siblings.find_fencing_sibling(includes_responsive))
+            .map(|index| format!("the bank's agent with index {index} has fenced this one, which must catch up from it"))
+    }
+
+    /// Returns why no query can be charged, or none could if the siblings stopped.
+    pub fn describe_fault(&mut self) -> Option<String> {
+        let (floor, capacity) = (self.get_floor().query_count, self.limits.get_capacity());
+        let is_attached = self.siblings.has_read_all_shards() && self.siblings.is_attached();
+        (self.attachment_deadline).take_if(|deadline| is_attached || self.clock.time >= *deadline);
+        if let Some(cause) = self.describe_catch_up(true) {
+            Some(cause)
+        } else if floor > 0.0 && !capacity.can_hold(floor + 1.0) {
+            Some("lost records count as if they had exhausted every budget; wait, or run `bulwark journal accept-loss`".into())
+        } else if self.attachment_deadline.is_some() && self.siblings.are_all_responsive() {
+            Some(
+                "the shards have yet to record that the bank's agents have the same charges".into(),
+            )
+        } else {
+            None
+        }
+    }
+
+    /// Applies a topology in which the bank has `agent_count` agents, and the ledger has `shards`.
+    pub fn set_topology(&mut self, agent_count: u8, shards: impl IntoIterator<Item = ShardId>) {
+        self.limits.agent_count = self.limits.agent_count.max(agent_count);
+        self.siblings.add_siblings(self.limits, self.sequence);
+        (shards.into_iter()).for_each(|shard| self.siblings.add_shard(shard));
+    }
+
+    /// Decides whether the contribution of `ticket` may leave.
+    pub fn decide_release(&mut self, ticket: Ticket) -> Result<Release> {
+        let bucket: Bucket = self.storage.read_entry(&ticket.key)?.unwrap_or_default();
+        let floor = self.get_floor();
+        Ok(self
+            .siblings
+            .decide_release(ticket, &bucket, floor, self.limits))
+    }
+
+    /// Lists the charges of the budget of `key` that the ledger can still prove unused.
+    pub fn list_refundable_charges(&self, key: &BucketKey) -> Result<Vec<Charge>> {
+        Ok(self
+            .storage
+            .read_entry::<Bucket>(key)?
+            .unwrap_or_default()
+            .list_refundable_charges())
+    }
+
+    /// Refunds the charge of `ticket`, whose contribution will not leave, unless it pays for another request too.
+    pub fn withdraw_charge(&mut self, ticket: Ticket) -> Result<()> {
+        let id = (self.limits.agent_index, ticket.sequence, 1);
+        let answers = (self.list_refundable_charges(&ticket.key)?.into_iter())
+            .filter(|charge| (charge.origin, charge.sequence, charge.request_count) == id)
+            .map(|charge| (charge, true));
+        self.settle_charges(&ticket.key, answers.collect())
+            .map(drop)
+    }
+
+    /// Records whether a sibling completes exchanges within [`crate::timing::DETACHMENT_TIMEOUT`].
+    /// Returns whether that is a change.
+    pub fn set_responsive(&mut self, sibling_index: u8, is_responsive: bool) -> bool {
+        self.siblings.set_responsive(sibling_index, is_responsive)
+    }
+
+    /// Returns whether this agent and each sibling could use the whole budget if the other stopped.
+    pub fn is_attached(&self) -> bool {
+        self.siblings.is_attached()
+    }
+
+    /// Returns the write that the register of `shard` needs, if any. With `records_sequence`, a new sequence
+    /// number suffices. Only one request for each shard may be in progress.
+    pub fn plan_register_write(
+        &mut self,
+        shard: ShardId,
+        records_sequence: bool,
+    ) -> Option<SiblingWrite> {
+        match self.state.pending_floor {
+            Some(_) => None,
+            None => self
+                .siblings
+                .plan_write(shard, self.synced_sequence, records_sequence),
+        }
+    }
+
+    /// Records that a request for the register of `shard` has failed.
+    pub fn record_shard_failure(&mut self, shard: ShardId) {
+        self.siblings.record_shard_failure(shard);
+    }
+
+    /// Records the `register` that `shard` had after the last planned write.
+    pub fn record_register(&mut self, shard: ShardId, register: SiblingRegister) {
+        if self.siblings.record_register(shard, register) {
+            tracing::warn!(%shard, "the journal is older than the shard's register shows");
+            self.state.pending_floor.get_or_insert_default();
+            self.has_state_changed = true;
+        }
+        self.try_finish_catch_up();
+    }
+}
