@@ -1,5 +1,7 @@
 //! Synthetic jobs and reports, and a log without replication, for tests and benchmarks.
 
+mod batches;
+
 use std::sync::LazyLock;
 
 use bulwark_consensus::{AppliedEntry, Certification, RecoveryMark};
@@ -17,6 +19,7 @@ use bulwark_types::{
 };
 use bytes::Bytes;
 
+pub use self::batches::{LENDER_COUNT, build_completion, build_row};
 use crate::{
     command::{Command, CommandResult, LeaseCommand, NewJob, Submission},
     state::{Event, JobKey, LedgerState, LoggedJob},
@@ -274,6 +277,7 @@ impl TestLog {
             book_claims: vec![None; lease.inputs.len()],
             fee_cents: FEE_CENTS,
             clock_skew_bound_ms: 100,
+            reserved_end: lease.blocks.end,
             lease: lease.into(),
         })
     }

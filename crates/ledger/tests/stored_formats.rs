@@ -7,11 +7,16 @@ use bulwark_consensus::{AppliedEntry, Certification};
 use bulwark_ledger::{
     FormatError,
     command::Command,
-    state::{Event, LedgerState, Parameters, PolicyInForce},
+    state::{Event, LeaseAssigner, LedgerState, Parameters, PolicyInForce},
     store::TerminalEntry,
-    testing::{TestLog, build_job, build_terminal_entry},
+    testing::{
+        TestLog, build_completion, build_job, build_report, build_row, build_terminal_entry,
+        wrap_report,
+    },
 };
+use bulwark_messages::lease_api::{ReleaseReason, RowRelease};
 use bulwark_types::{
+    batch::RowSet,
     ids::{BankId, GroupId, ShardId},
     slot_table::ForwardingRule,
     wire,
@@ -95,6 +100,42 @@ fn check_replay(release: &str) {
     }
 }
 
+/// Leaves a lease with one completed, one released and one running row, and returns the commands.
+fn log_batch_commands(log: &mut TestLog) -> [Command; 3] {
+    let (group, mut report) = (GroupId(5), build_report(1, 0, 10_000, 8));
+    report.offer.member_masks = vec![0b10101];
+    log.append_entry(
+        0,
+        &[log.build_claim(group), wrap_report(group, report.clone())],
+    );
+    let rows = [2, 3, 4].map(|number| build_row(number, BankId(1), log.now.add_ms(3000)));
+    let (request, settings) = (
+        log.build_lease_request(group, &rows),
+        log.build_lease_settings(),
+    );
+    let mut assignment = LeaseAssigner::default().assign_leases(&log.state, request, settings);
+    let command = assignment.proposals.remove(0).command;
+    let (token, completions) = (
+        command.lease.token,
+        vec![build_completion(&command.lease, 0)],
+    );
+    report.batches.renewals.push((token, RowSet(0b100)));
+    report.batches.releases.push(RowRelease {
+        token,
+        rows: RowSet(0b010),
+        reason: ReleaseReason::Unsupported,
+        has_no_opened_verdict: true,
+    });
+    let commands = [
+        Command::GrantLease(command),
+        Command::CompleteRows { group, completions },
+        wrap_report(group, report),
+    ];
+    log.append_entry(1, &commands);
+    assert_eq!(log.state.list_collectable_jobs().count(), 1);
+    commands
+}
+
 /// Returns one line for each kind of value, with the hash of its encodings. The values are the
 /// released ones, and others with what only the newest version can hold.
 fn describe_newest_format() -> String {
@@ -121,6 +162,7 @@ fn describe_newest_format() -> String {
         }),
     ];
     log.append_entry(0, &commands);
+    commands.extend(log_batch_commands(&mut log));
     for entry in read_released_log(RELEASES[0]) {
         commands.extend(Command::decode_entry(&entry).unwrap());
     }

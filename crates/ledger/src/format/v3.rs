@@ -157,7 +157,10 @@ define_stored_types! {
         peak_block_count: u64,
         health: GroupHealth,
         earlier_discarded_block_count: u64,
-    } defaults { batch_leases: Default::default(), newest_batch_token: Default::default() };
+    } defaults {
+        batch_leases: Default::default(), newest_batch_token: Default::default(),
+        reserved_ends: Default::default(), reservation_term: 0,
+    };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {

@@ -164,6 +164,7 @@ define_stored_types! {
         book_claims: Vec<Option<BookClaim>>,
         fee_cents: u64,
         clock_skew_bound_ms: u64,
+        reserved_end: u64,
     };
     enum Command = command::Command {
         Submit(submission: Submission),
@@ -254,6 +255,8 @@ define_stored_types! {
         leases: Vec<(u64, LiveLease)>,
         batch_leases: Vec<(u64, LeasedRows)>,
         newest_batch_token: u64,
+        reserved_ends: Vec<(EpochId, u64)>,
+        reservation_term: u64,
         queue: Vec<((u64, JobKey), QueuedJob)>,
         queued_shares: u64,
         queued_block_shares: u64,

@@ -67,7 +67,7 @@ impl Ledger {
         }
         let assignment = {
             let state = &self.shared.core.lock().state;
-            (assigner.enter_term(term)).assign_leases(state, request, settings)
+            assigner.assign_leases(state, request, settings)
         };
         let proposals = Vec::from_iter(assignment.proposals.into_iter().map(|assigned| {
             let lease = assigned.command.lease.clone();
@@ -119,7 +119,8 @@ impl Ledger {
         let mut assigner = self.lease_assigner.lock();
         let term = self.status.borrow().term;
         let state = &self.shared.core.lock().state;
-        Ok(assigner.enter_term(term).list_capacities(state, now))
+        assigner.enter_term(state, term);
+        Ok(assigner.list_capacities(state, now))
     }
 
     /// Returns a receiver that changes with the groups' capacities and the collectable jobs.

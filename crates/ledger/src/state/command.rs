@@ -221,6 +221,8 @@ pub struct LeaseCommand {
     pub fee_cents: u64,
     /// The time from a new job's cut-off to its deadline.
     pub clock_skew_bound_ms: u64,
+    /// After the commit, the leader may start leases below this block of the epoch before it logs them.
+    pub reserved_end: u64,
 }
 
 impl LeaseCommand {

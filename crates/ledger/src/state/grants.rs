@@ -109,6 +109,11 @@ impl LedgerState {
         }
         group.newest_batch_token = lease.token;
         group.raise_leased_end(lease.blocks.epoch, lease.blocks.end, &self.parameters);
+        group.reserve_blocks(
+            lease.header.id.term,
+            lease.blocks.epoch,
+            command.reserved_end,
+        );
         self.totals.leased_block_count += block_count;
 
         let outdated_inputs = self.list_outdated_inputs(command);

@@ -36,6 +36,9 @@ pub(crate) struct Group {
     pub coordinator: u8,
     pub incarnation: u64,
     pub leased_ends: BTreeMap<EpochId, u64>,
+    /// The leader of the Raft term `reservation_term` may have started any block below these indexes.
+    pub reserved_ends: BTreeMap<EpochId, u64>,
+    pub reservation_term: u64,
     pub oldest_epoch: EpochId,
     pub leases: BTreeMap<FencingToken, LiveLease>,
     pub batch_leases: BTreeMap<FencingToken, LeasedRows>,
@@ -189,6 +192,19 @@ impl Group {
             .filter(|range| range.start < range.end)
     }
 
+    /// Like [`Self::list_unleased`], without the blocks below each epoch's entry in `ends`.
+    pub fn list_unleased_from(
+        &self,
+        ends: &BTreeMap<EpochId, u64>,
+    ) -> impl Iterator<Item = BlockRange> {
+        (self.list_unleased())
+            .map(|range| BlockRange {
+                start: (range.start).max(*ends.get(&range.epoch).unwrap_or(&0)),
+                ..range
+            })
+            .filter(|range| range.start < range.end)
+    }
+
     /// Returns the range that a lease of `block_count` blocks would take now.
     pub fn find_blocks(
         &self,
@@ -196,7 +212,7 @@ impl Group {
         now: Timestamp,
         parameters: &Parameters,
     ) -> Option<BlockRange> {
-        self.list_unleased()
+        self.list_unleased_from(&self.reserved_ends)
             .find(|range| range.end - range.start >= block_count)
             .filter(|_| self.has_free_slot(now, parameters))
             .map(|range| BlockRange {
@@ -232,6 +248,28 @@ impl Group {
             self.leased_ends.pop_first();
             self.oldest_epoch = *self.leased_ends.keys().next().expect("epochs remain");
         }
+    }
+
+    pub fn reserve_blocks(&mut self, raft_term: u64, epoch: EpochId, end: u64) {
+        (self.reserved_ends).retain(|&epoch, _| epoch >= self.oldest_epoch);
+        let reserved_end = self.reserved_ends.entry(epoch).or_default();
+        (*reserved_end, self.reservation_term) = (end.max(*reserved_end), raft_term);
+    }
+
+    /// Returns whether the leader of `raft_term` may start `blocks` before it logs their lease.
+    pub fn is_reserved(&self, raft_term: u64, blocks: BlockRange) -> bool {
+        self.reservation_term == raft_term
+            && self.reserved_ends.get(&blocks.epoch) >= Some(&blocks.end)
+    }
+
+    /// The former leader may have started these blocks in leases that the log lacks.
+    pub fn discard_reserved_blocks(&mut self) {
+        let stock_block_count = self.count_stock();
+        for (epoch, reserved_end) in std::mem::take(&mut self.reserved_ends) {
+            (self.leased_ends.entry(epoch)).and_modify(|end| *end = reserved_end.max(*end));
+        }
+        self.earlier_discarded_block_count = (self.earlier_discarded_block_count)
+            .saturating_add(stock_block_count - self.count_stock());
     }
 
     pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease, parameters: &Parameters) {

@@ -1,7 +1,8 @@
 //! The leader's choice of each lease's token, challenge and blocks. This is not replicated.
 //!
 //! Members learn a lease from the leader, so it is complete before the log has it.
-//! Invariant: one assigner gives out each block and each token of a group at most once.
+//! Invariant: one assigner gives out each block and each token of a group at most once. A lease may start
+//! before its commit only inside a committed reservation of its own term, which no other term leases.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,7 +19,9 @@ use bulwark_types::{
     wire,
 };
 
-use super::{LedgerState, group::Group, leased_rows::count_row_blocks};
+use super::{
+    LedgerState, group::Group, leased_rows::count_row_blocks, reservation_sizer::ReservationSizer,
+};
 use crate::command::{LeaseCommand, NewJob, RowRefusal};
 
 /// Rows of one batch that have all their votes.
@@ -113,15 +116,6 @@ struct GroupAssignments {
 }
 
 impl GroupAssignments {
-    fn list_free_ranges(&self, group: &Group) -> impl Iterator<Item = BlockRange> {
-        (group.list_unleased())
-            .map(|range| BlockRange {
-                start: (range.start).max(*self.assigned_ends.get(&range.epoch).unwrap_or(&0)),
-                ..range
-            })
-            .filter(|range| range.start < range.end)
-    }
-
     /// Returns the first of `rows` that fit into the first range with room for any, and their blocks.
     fn find_blocks(
         &self,
@@ -129,24 +123,27 @@ impl GroupAssignments {
         lease: &BatchLease,
         rows: RowSet,
     ) -> Option<(RowSet, BlockRange)> {
-        self.list_free_ranges(group).find_map(|range| {
-            let (mut selected_rows, mut end) = (RowSet::default(), range.start);
-            for row_index in rows.iter() {
-                let block_count = count_row_blocks(lease, RowSet::from_iter([row_index]));
-                if block_count <= range.end - end {
-                    selected_rows.insert(row_index);
-                    end += block_count;
+        group
+            .list_unleased_from(&self.assigned_ends)
+            .find_map(|range| {
+                let (mut selected_rows, mut end) = (RowSet::default(), range.start);
+                for row_index in rows.iter() {
+                    let block_count = count_row_blocks(lease, RowSet::from_iter([row_index]));
+                    if block_count <= range.end - end {
+                        selected_rows.insert(row_index);
+                        end += block_count;
+                    }
                 }
-            }
-            (!selected_rows.is_empty()).then_some((selected_rows, BlockRange { end, ..range }))
-        })
+                (!selected_rows.is_empty()).then_some((selected_rows, BlockRange { end, ..range }))
+            })
     }
 }
 
 /// The assignments of one leader in one Raft term.
 #[derive(Default)]
 pub struct LeaseAssigner {
-    term: u64,
+    term: Option<u64>,
+    reservations: ReservationSizer,
     groups: BTreeMap<GroupId, GroupAssignments>,
 }
 
@@ -182,6 +179,7 @@ fn build_command(
         book_claims,
         fee_cents: settings.fee_cents,
         clock_skew_bound_ms: settings.clock_skew_bound_ms,
+        reserved_end: 0,
     }
 }
 
@@ -214,15 +212,18 @@ fn remove_refused_rows(
 }
 
 impl LeaseAssigner {
-    /// Forgets the assignments of any other Raft term than `term`.
-    pub fn enter_term(&mut self, term: u64) -> &mut Self {
-        if self.term != term {
-            *self = Self {
-                term,
-                ..Self::default()
+    /// Skips the blocks that an earlier leader may have started, since the state discards them only
+    /// with the first entry of `term`.
+    pub fn enter_term(&mut self, state: &LedgerState, term: u64) {
+        if self.term.replace(term) != Some(term) {
+            let skip_reserved_blocks = |group: &Group| GroupAssignments {
+                assigned_ends: group.reserved_ends.clone(),
+                ..GroupAssignments::default()
             };
+            self.groups = (state.groups.iter())
+                .map(|(&id, group)| (id, skip_reserved_blocks(group)))
+                .collect();
         }
-        self
     }
 
     /// Gives the rows of `request` the next blocks of their group's offer.
@@ -232,6 +233,8 @@ impl LeaseAssigner {
         mut request: LeaseRequest,
         settings: LeaseSettings,
     ) -> Assignment {
+        let term = request.header.id.term;
+        self.enter_term(state, term);
         let list_rows = |request: &LeaseRequest| -> RowSet {
             request.rows.iter().map(|row| row.row_index).collect()
         };
@@ -250,6 +253,7 @@ impl LeaseAssigner {
             assigned.newest_token = FencingToken(min_token.max(previous_token.0 + 1));
 
             let mut command = build_command(state, &request, rows, settings);
+            command.reserved_end = self.reservations.choose_end(group, blocks);
             let lease = Arc::make_mut(&mut command.lease);
             (lease.token, lease.blocks) = (assigned.newest_token, blocks);
             let name = wire::encode(&(lease.header.id, lease.token));
@@ -261,7 +265,7 @@ impl LeaseAssigner {
             assigned.proposed_leases.push_back(command.lease.clone());
             proposals.push(AssignedLease {
                 command,
-                is_reserved: false,
+                is_reserved: group.is_reserved(term, blocks),
             });
         }
         refusals.extend((remaining_rows.iter()).map(|row_index| (row_index, RowRefusal::NoStock)));
@@ -274,7 +278,7 @@ impl LeaseAssigner {
     /// Stops counting `lease` as proposed. Its blocks stay assigned.
     pub fn end_proposal(&mut self, lease: &BatchLease) {
         let assigned = self.groups.entry(lease.header.group).or_default();
-        (assigned.proposed_leases).retain(|proposed| proposed.token != lease.token);
+        (assigned.proposed_leases).retain(|proposed| proposed.challenge != lease.challenge);
     }
 
     /// Lists the capacity of each group that has registered a key, at ledger time `now`.
@@ -293,7 +297,7 @@ impl LeaseAssigner {
                 is_available: state.is_group_available(group, now),
                 reported_at: group.reported_at,
                 silence_ms: state.measure_time_since_report(group.reported_at, now),
-                stock_block_count: (assigned.list_free_ranges(group))
+                stock_block_count: (group.list_unleased_from(&assigned.assigned_ends))
                     .fold(0, |sum, range| sum.saturating_add(range.end - range.start)),
                 peak_block_count: group.peak_block_count,
                 production_blocks_per_second: group.health.production_blocks_per_second,

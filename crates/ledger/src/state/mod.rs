@@ -23,6 +23,7 @@ mod queries;
 pub(crate) mod range_set;
 mod record;
 pub(crate) mod recovery;
+mod reservation_sizer;
 mod retention;
 pub(crate) mod rollback;
 mod share_collector;
@@ -198,6 +199,9 @@ impl LedgerState {
             for group in self.groups.values_mut() {
                 group.extend_leases(expires_at);
             }
+        }
+        if entry.is_first_of_term {
+            (self.groups.values_mut()).for_each(Group::discard_reserved_blocks);
         }
         if let Some(recovery) = entry.recovery {
             self.replay_recovery(recovery, former_commit_time);

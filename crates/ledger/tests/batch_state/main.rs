@@ -1,0 +1,9 @@
+//! Batch leases in the state machine, and the leader's choices about them.
+#![allow(clippy::unwrap_used)]
+
+mod admission;
+mod attempts;
+mod blocks;
+mod random_logs;
+mod results;
+mod support;
