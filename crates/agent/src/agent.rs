@@ -8,6 +8,7 @@ use bulwark_messages::{
 };
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_sealing::{SealError, Sealer, VALUE_COUNT};
+use bulwark_submitter::Submitter;
 use bulwark_transport::Network;
 use bulwark_types::{
     book::{BookAgreement, BookClaim, FutureBooks},
@@ -47,6 +48,9 @@ pub struct Agent {
     pub shards: Shards,
     pub secret_evidence: SecretEvidence,
     pub contributor: Contributor,
+    pub submitter: Submitter,
+    /// Whether this agent's own checks go through batches.
+    pub uses_batches: bool,
     pub book_agreement: watch::Sender<BookAgreement>,
     pub reachability: Reachability,
     pub pending_submissions: PendingSubmissions,
@@ -71,6 +75,7 @@ impl Agent {
         context: &NodeContext,
         contributor: Contributor,
         future_books: FutureBooks,
+        uses_batches: bool,
     ) -> Self {
         let bank = id.bank;
         let topology = context.topology.borrow().clone();
@@ -87,6 +92,8 @@ impl Agent {
                 context.records.get_record().slots.list_used_shards(),
             ),
             contributor,
+            submitter: Submitter::new(bank),
+            uses_batches,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index, future_books)),
             reachability: Reachability::default(),
             pending_submissions: PendingSubmissions::default(),

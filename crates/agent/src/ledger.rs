@@ -8,6 +8,8 @@ use std::{
 };
 
 use bulwark_messages::{
+    agent_api::ContributionFailure,
+    batch_api::CheckSubmission,
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
     ledger_api::{
         Account, BOOK_POLL_WAIT_MS, BankRequest, BankResponse, CallbackClaim, CallbackId,
@@ -27,6 +29,8 @@ use bulwark_types::{
     policy::PolicySet,
     sibling_register::{SiblingRegister, SiblingWrite},
 };
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use crate::witness::Witness;
 
@@ -50,6 +54,8 @@ pub struct OutcomeLost(pub JobId);
 pub enum LedgerError {
     #[error(transparent)]
     Unanswered(#[from] bulwark_transport::LedgerError),
+    #[error("the shard has answered no request for {REQUEST_TIMEOUT:?}")]
+    Silent,
     #[error("the ledger rejected the request: {0}")]
     Rejected(String),
     #[error("the ledger refused the job, but an earlier attempt may still save it")]
@@ -75,6 +81,20 @@ pub enum LedgerError {
         .0.position, .0.time
     )]
     EntryLost(CommittedEntry),
+}
+
+/// The leader's answer to a check. All but `Saved` follow a linearizable read of the check's key.
+pub enum CheckAnswer {
+    Saved(Box<JobRecord>),
+    Conflict,
+    Overloaded {
+        retry_after_ms: u32,
+    },
+    ContributorFailed(BankId, ContributionFailure),
+    /// Keys, policy files or a book are in transition.
+    Unavailable(String),
+    /// The header contradicts the shard's record.
+    Rejected(LedgerError),
 }
 
 /// The ledger's final answer to a job.
@@ -152,13 +172,22 @@ fn get_long_poll_timeout(wait_ms: u32) -> Duration {
     REQUEST_TIMEOUT + Duration::from_millis(wait_ms.into())
 }
 
-pub struct Ledger(pub LedgerClient, Witness);
+pub struct Ledger {
+    pub client: LedgerClient,
+    witness: Witness,
+    /// When a leader last answered. Heartbeats keep it recent.
+    answered_at: Mutex<Instant>,
+}
 
 impl Ledger {
     pub fn connect(network: &Network, shard: ShardId, data_directory: &Path) -> Self {
         let client = LedgerClient::new(network.clone(), shard);
         let witness = Witness::open(&client, shard, data_directory);
-        Self(client, witness)
+        Self {
+            client,
+            witness,
+            answered_at: Instant::now().into(),
+        }
     }
 
     async fn send_request(
@@ -166,9 +195,51 @@ impl Ledger {
         request: BankRequest,
         timeout: Duration,
     ) -> Result<BankResponse, LedgerError> {
-        let reply = self.0.request_as_bank(request, timeout).await?;
-        self.1.persist_entries_for(&reply.response).await;
+        let reply = self.client.request_as_bank(request, timeout).await?;
+        *self.answered_at.lock() = Instant::now();
+        self.witness.persist_entries_for(&reply.response).await;
         expect_bank_response(reply.response)
+    }
+
+    /// Waits until no leader has answered for `REQUEST_TIMEOUT`, counted from this call at the earliest.
+    async fn wait_for_silence(&self) {
+        let mut deadline = Instant::now() + REQUEST_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep_until(deadline).await;
+            deadline = *self.answered_at.lock() + REQUEST_TIMEOUT;
+        }
+    }
+
+    /// The leader holds the call while it collects, for up to the check's timeout. An outage ends it as soon as
+    /// any other call. Sets `had_unknown_outcome` if an attempt without an answer may still save the job.
+    pub async fn submit_check(
+        &self,
+        submission: Arc<CheckSubmission>,
+        had_unknown_outcome: &mut bool,
+    ) -> Result<CheckAnswer, LedgerError> {
+        let timeout = get_long_poll_timeout(submission.timeout_ms);
+        let reply = tokio::select! {
+            biased;
+            reply = self.client.request_as_bank(BankRequest::SubmitCheck(submission), timeout) => reply?,
+            () = self.wait_for_silence() => return Err(LedgerError::Silent),
+        };
+        *had_unknown_outcome |= reply.had_unknown_outcome;
+        self.witness.persist_entries_for(&reply.response).await;
+        self.fetch_record_if_moved(&reply.response).await;
+        match expect_bank_response(reply.response) {
+            Ok(BankResponse::Job(record)) => Ok(CheckAnswer::Saved(record.into())),
+            Ok(BankResponse::Conflict) => Ok(CheckAnswer::Conflict),
+            Ok(BankResponse::Overloaded { retry_after_ms }) => {
+                Ok(CheckAnswer::Overloaded { retry_after_ms })
+            }
+            Ok(BankResponse::ContributorFailed(bank, failure)) => {
+                Ok(CheckAnswer::ContributorFailed(bank, failure))
+            }
+            Ok(BankResponse::Unavailable(cause)) => Ok(CheckAnswer::Unavailable(cause)),
+            Ok(_) => Err(LedgerError::UnexpectedResponse),
+            Err(error @ LedgerError::Rejected(_)) => Ok(CheckAnswer::Rejected(error)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns a refusal only if no attempt has saved the job or can still do so.
@@ -178,11 +249,12 @@ impl Ledger {
         route_revision: u64,
         statements: BTreeMap<BankId, OutageStatement>,
     ) -> Result<Admission, LedgerError> {
-        let reply = (self
-            .0
-            .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
-        .await?;
-        self.1.persist_entries_for(&reply.response).await;
+        let reply =
+            (self
+                .client
+                .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
+            .await?;
+        self.witness.persist_entries_for(&reply.response).await;
         self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response)?.try_into()? {
             Admission::Overloaded { .. }
@@ -199,7 +271,7 @@ impl Ledger {
 
     async fn fetch_record_if_moved(&self, response: &LedgerResponse) {
         if matches!(response, LedgerResponse::Bank(BankResponse::Moved)) {
-            self.0.exchange_records().await;
+            self.client.exchange_records().await;
         }
     }
 
@@ -213,8 +285,11 @@ impl Ledger {
             submission_id,
             route_revision,
         };
-        let reply = self.0.request_as_bank(request, REQUEST_TIMEOUT).await?;
-        self.1.persist_entries_for(&reply.response).await;
+        let reply = self
+            .client
+            .request_as_bank(request, REQUEST_TIMEOUT)
+            .await?;
+        self.witness.persist_entries_for(&reply.response).await;
         self.fetch_record_if_moved(&reply.response).await;
         match reply.response {
             LedgerResponse::Bank(response) => Ok(response),

@@ -52,8 +52,8 @@ pub fn check_config(file: &bulwark_node::ConfigFile) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Runs the agent of `context` until its shutdown.
-pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
+/// Runs the agent of `context` until its shutdown. With `uses_batches`, it submits through batches.
+pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result<()> {
     let NodeId::Agent(id) = context.config.node else {
         bail!("{} is not a bank", context.config.node);
     };
@@ -68,7 +68,13 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let contributor = Contributor::open(id, &config, positions.clone(), &context)?;
     contributor.report_health(&context.readiness).await;
     let future_books = read_future_books(&context.config.data_directory);
-    let agent = Arc::new(Agent::new(id, &context, contributor, future_books));
+    let agent = Arc::new(Agent::new(
+        id,
+        &context,
+        contributor,
+        future_books,
+        uses_batches,
+    ));
     let router = build_router(agent.clone(), credentials.clone());
     let server = Server::bind(&config, base_directory)?;
 
@@ -119,6 +125,9 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     };
     // Otherwise the first load pays for a handshake between each pair of banks.
     let first_attempts = context.network.open_channel(Channel::Agent);
+    if uses_batches {
+        drop(context.network.open_channel(Channel::Batch));
+    }
     let on_connected = update_readiness.clone();
     background_tasks.spawn(async move {
         drop(timeout(CONNECTION_TIMEOUT, first_attempts).await);

@@ -141,7 +141,7 @@ impl Shard {
         let known = (self.get_newest_view()).map(|view| view.configuration.clone());
         let configuration = self.ledger.get_configuration(known.clone()).await?;
         if Some(configuration.settings.revision) != known.map(|known| known.settings.revision) {
-            self.ledger.0.exchange_records().await;
+            self.ledger.client.exchange_records().await;
         }
         Ok(configuration)
     }

@@ -90,7 +90,7 @@ impl Shards {
                 let recovery_ids = summaries.iter().map(|summary| summary.recovery_id);
                 return Ok((shards, ids.into_iter().zip(recovery_ids).collect()));
             };
-            shards[index].ledger.0.exchange_records().await;
+            shards[index].ledger.client.exchange_records().await;
             if self.records.get_record().slots.get_revision() == revision {
                 return Err(LedgerError::OutdatedRecord);
             }

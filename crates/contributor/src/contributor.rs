@@ -37,10 +37,17 @@ pub struct SiblingSignals {
 }
 
 /// A cache of keys, with the root secret from which they derive.
-struct KeyCache<T>(Mutex<Option<(T, Arc<RootSecret>)>>);
+pub struct KeyCache<T>(Mutex<Option<(T, Arc<RootSecret>)>>);
+
+impl<T> Default for KeyCache<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
 
 impl<T> KeyCache<T> {
-    fn lock_keys(
+    /// Returns the keys of `secret`. `derive_keys` runs only if the secret has changed.
+    pub fn lock_keys(
         &self,
         secret: &Arc<RootSecret>,
         derive_keys: impl FnOnce() -> T,
@@ -81,8 +88,8 @@ impl Contributor {
             delay_meter: DelayMeter::default(),
             metrics: ContributionMetrics::register(),
             error_log: LogLimit::default(),
-            cipher: KeyCache(Mutex::default()),
-            sealer: KeyCache(Mutex::default()),
+            cipher: KeyCache::default(),
+            sealer: KeyCache::default(),
             inputs: Mutex::default(),
         }
     }

@@ -189,7 +189,10 @@ impl JobDocument {
             mask_commitment,
         } = result.outcome
         {
-            let verdict_key = secret.derive_verdict_key(header);
+            let verdict_key = match result.verdict_nonce {
+                Some(nonce) => secret.derive_batch_verdict_key(header, nonce),
+                None => secret.derive_verdict_key(header),
+            };
             document.verdict = Some(verdict_key.unmask_verdict(
                 result.group,
                 result.attempt,

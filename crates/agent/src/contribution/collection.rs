@@ -26,6 +26,14 @@ pub async fn answer_collection_call(agent: &Agent, incoming: Incoming) -> Option
         CollectionRequest::SealPositions(request, keys) if is_valid(&request.header) => {
             CollectionResponse::Vote(contributor.seal_positions(agent, &request, &keys).await)
         }
+        CollectionRequest::SealApplications(request) if is_valid(&request.header) => {
+            let vote = (agent.submitter).seal_applications(agent, contributor, &request);
+            CollectionResponse::Vote(vote.await)
+        }
+        CollectionRequest::EncryptBorrowers(jobs) => {
+            let envelopes = (agent.submitter).encrypt_borrowers(agent, replica.shard, &jobs);
+            CollectionResponse::Borrowers(envelopes.await)
+        }
         CollectionRequest::FetchInput(digest) => {
             CollectionResponse::Input(contributor.find_input(replica.shard, digest))
         }

@@ -168,7 +168,7 @@ impl TestWorld {
             heartbeat_sender,
             has_history,
         ));
-        let agent = tokio::spawn(async { bulwark_agent::run(context).await.unwrap() });
+        let agent = tokio::spawn(async { bulwark_agent::run(context, false).await.unwrap() });
         while !(readiness.is_ready() || has_history && readiness.has_fault()) {
             assert!(!agent.is_finished() && started_at.elapsed() < WAIT_TIMEOUT);
             sleep(Duration::from_millis(5)).await;
