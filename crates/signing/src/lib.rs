@@ -1,6 +1,7 @@
 //! A group's 3-of-5 FROST(Ed25519) key: its generation and the refresh of its shares without a dealer,
 //! the repair of a lost share, and signing. Nothing here opens a socket, touches a disk or reads a clock.
 
+mod batch;
 mod generation;
 mod key_file;
 mod key_share;
@@ -18,6 +19,7 @@ use frost_ed25519::{Identifier, rand_core};
 use rand::CryptoRng;
 
 pub use crate::{
+    batch::{BatchCommitment, BatchNonces, BatchSigner, PartialSignature},
     key_file::check_key_file_version,
     key_share::KeyShare,
     manager::{KeyAction, KeyManager, KeyMessage},

@@ -19,9 +19,12 @@ use support::{
 
 #[derive(Parser)]
 struct Arguments {
-    /// Poisson arrivals per second
+    /// Jobs per second. Their batches have Poisson arrivals
     #[arg(long, default_value_t = 25.0)]
     rate: f64,
+    /// Jobs in one lease
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
+    row_count: u8,
     /// Virtual seconds of arrivals
     #[arg(long, default_value_t = 10.0)]
     duration: f64,
@@ -82,14 +85,15 @@ fn main() -> Result<(), PolicyError> {
             let member = get_member(world.rng.random_range(0..5));
             world.pause_worker(member, Duration::from_millis(arguments.pause_ms));
         }
-        let job = world.build_job();
-        world.submit_job(job);
-        let interval = -(1.0 - world.rng.random::<f64>()).ln() / arguments.rate;
+        let batch = world.build_batch(arguments.row_count.into());
+        world.submit_batch(batch);
+        let interval = -(1.0 - world.rng.random::<f64>()).ln() * f64::from(arguments.row_count)
+            / arguments.rate;
         world.run_for(Duration::from_secs_f64(interval));
     }
     let usages: Vec<Usage> = world.nodes.values().map(|node| node.usage).collect();
     let completed_count = world.ledger.results.len() as f64;
-    while world.ledger.log.state.count_live_jobs() > 0 {
+    while world.ledger.log.state.count_live_jobs() > 0 || !world.ledger.queued_batches.is_empty() {
         world.run_for(Duration::from_millis(100));
     }
     world.check_verdicts();
@@ -97,7 +101,7 @@ fn main() -> Result<(), PolicyError> {
     let mut latencies: Vec<_> = world
         .jobs
         .iter()
-        .map(|(header, time, _)| world.ledger.results[&header.job_id].1 - *time)
+        .map(|job| world.ledger.results[&job.check.job_id].1 - job.submission_time)
         .collect();
     latencies.sort_unstable();
     let get_percentile =

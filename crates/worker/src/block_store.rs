@@ -93,6 +93,11 @@ impl BlockStore {
         .ok()
     }
 
+    /// Returns whether this member has a seat in the epoch of `range`, and has not finished all its blocks.
+    pub(crate) fn is_unfinished(&self, range: BlockRange) -> bool {
+        (self.epochs.get(&range.epoch)).is_some_and(|blocks| blocks.get_end() < range.end)
+    }
+
     /// Drops the blocks of `epoch` below `floor`, and the epoch itself if `floor` is `u64::MAX`.
     pub(crate) fn raise_floor(&mut self, epoch: EpochId, floor: u64) {
         if floor == u64::MAX {

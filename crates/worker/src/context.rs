@@ -6,7 +6,11 @@ use bulwark_messages::ledger_api::GroupRequest;
 use bulwark_types::{ids::WorkerId, time::Timestamp, topology::Topology};
 use rand_chacha::ChaCha20Rng;
 
-use crate::{Counters, LedgerCall, Message, Output, WorkerConfig, clock::RunningClock};
+use crate::{
+    Counters, LedgerCall, Message, Output, WorkerConfig,
+    clock::RunningClock,
+    message::{BatchMessage, LeaseId},
+};
 
 pub(crate) struct Context {
     pub(crate) id: WorkerId,
@@ -40,6 +44,10 @@ impl Context {
 
     pub(crate) fn send_to_member(&mut self, member: u8, message: Message) {
         self.send(WorkerId { member, ..self.id }, message);
+    }
+
+    pub(crate) fn send_about_lease(&mut self, member: u8, id: LeaseId, message: BatchMessage) {
+        self.send_to_member(member, Message::Batch(id, message));
     }
 
     /// Returns whether a message that a heartbeat can share a write with is queued for `member`.

@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use bulwark_messages::ledger_api::{GroupKey, GroupRequest};
 use bulwark_types::{
-    ids::WorkerId, keys::RootSecret, policy::PolicySet, time::Timestamp, topology::Topology,
+    ids::{AgentId, Digest, WorkerId},
+    keys::RootSecret,
+    policy::PolicySet,
+    time::Timestamp,
+    topology::Topology,
 };
 use zeroize::Zeroizing;
 
@@ -51,6 +55,13 @@ pub enum Output {
     Send(WorkerId, Message),
     /// Send the request to the shard's leader. It may be lost or fail: the worker repeats what it needs.
     CallLedger(LedgerCall, GroupRequest),
+    /// Ask a replica for an input, and pass its response to [`Worker::handle_fetched_input`](crate::Worker::handle_fetched_input).
+    FetchInput {
+        /// The agent that sealed it.
+        agent: AgentId,
+        /// Its digest.
+        digest: Digest,
+    },
     /// Replace the key file atomically and durably, before any later output.
     StoreKey(Zeroizing<Vec<u8>>),
     /// Likewise for the file of seed tables, which is encrypted.
@@ -78,12 +89,14 @@ pub struct Counters {
     pub guest_block_count: u64,
     /// Unused blocks that it dropped as coordinator.
     pub discarded_block_count: u64,
-    /// Leases that it completed as coordinator.
+    /// Leased jobs that it completed as coordinator.
     pub completed_lease_count: u64,
-    /// Leases that it gave back.
+    /// Leased jobs that it gave back.
     pub released_lease_count: u64,
     /// Plans that it issued for a lease beyond the first.
     pub repeated_plan_count: u64,
+    /// Inputs for which it asked a peer or the ledger.
+    pub input_fetch_count: u64,
 }
 
 /// A snapshot of a worker's state.
@@ -117,6 +130,8 @@ pub struct WorkerStatus {
     pub guest_seat_count: usize,
     /// The leases whose inputs it holds.
     pub session_count: usize,
+    /// The size of the inputs that wait for a lease.
+    pub unleased_input_byte_count: usize,
     /// Counts of events since boot.
     pub counters: Counters,
 }

@@ -16,11 +16,14 @@ mod io;
 mod lateness;
 mod link;
 mod liveness;
+mod member;
 mod member_set;
 pub mod message;
 mod participant;
 mod runtime;
 mod seats;
+mod seeds;
+mod timing;
 mod utilization;
 mod worker;
 

@@ -107,6 +107,11 @@ impl Liveness {
         self.peers[usize::from(member)].link.get_round_trip()
     }
 
+    /// Like [`Self::get_round_trip`], without queueing.
+    pub(crate) fn get_min_round_trip_to(&self, member: u8) -> Duration {
+        self.peers[usize::from(member)].link.get_min_round_trip()
+    }
+
     /// Returns the round trip within which this member reaches two other live members, or else zero.
     pub(crate) fn get_quorum_round_trip(&self) -> Duration {
         self.find_round_trip(Link::get_round_trip)

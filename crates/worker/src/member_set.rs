@@ -21,6 +21,16 @@ impl MemberSet {
         Self(1 << member)
     }
 
+    /// Returns the members whose bits are set in `mask`.
+    pub fn from_mask(mask: u8) -> Self {
+        Self(mask) & Self::ALL
+    }
+
+    /// Returns the mask in which bit `i` is set for member `i`.
+    pub fn to_mask(self) -> u8 {
+        (self & Self::ALL).0
+    }
+
     /// Returns the members of this set for which `predicate` holds.
     #[must_use]
     pub fn filter(self, mut predicate: impl FnMut(u8) -> bool) -> Self {

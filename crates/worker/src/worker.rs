@@ -2,11 +2,19 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use bulwark_messages::ledger_api::{GroupRecord, GroupRequest, GroupResponse};
+use bulwark_messages::{
+    batch_api::MemberMessage,
+    ledger_api::{GroupRecord, GroupRequest, GroupResponse, PolledLeases},
+};
 use bulwark_sealing::{SeedExchange, Unsealer, trim_job};
 use bulwark_signing::{KeyAction, KeyManager, KeyShare};
 use bulwark_types::{
-    GROUP_SIZE, ids::WorkerId, job::Lease, policy::PolicySet, record::ClusterRecord,
+    GROUP_SIZE,
+    batch::BatchInput,
+    ids::{Digest, NodeId, WorkerId},
+    job::Lease,
+    policy::PolicySet,
+    record::ClusterRecord,
     topology::Topology,
 };
 use rand::{Rng, SeedableRng};
@@ -20,11 +28,14 @@ use crate::{
     coordinator::{Coordinator, build_probe_read},
     election::Election,
     liveness::Liveness,
+    member::{Environment, Member},
     message::{
-        Answer, GuestStatus, Heartbeat, Leadership, Measurements, MemberState, Plan, Retention,
+        Answer, BatchMessage, GuestStatus, Heartbeat, Leadership, Measurements, MemberState, Plan,
+        Retention,
     },
-    participant::{Participant, Seeds, send_answer},
+    participant::{Participant, send_answer},
     seats::Seats,
+    seeds::Seeds,
     utilization::Utilization,
 };
 
@@ -46,6 +57,8 @@ pub struct Worker {
     election: Election,
     store: BlockStore,
     seats: Seats,
+    seeds: Seeds,
+    member: Member,
     participant: Participant,
     coordinator: Option<Coordinator>,
     /// The newest term that this boot has coordinated. No term is coordinated twice.
@@ -57,7 +70,10 @@ pub struct Worker {
     shutdown_time: Option<Duration>,
     utilization: Utilization,
     was_stocked: bool,
+    /// Whether an input since the last output may concern more than the member's leases.
     has_new_input: bool,
+    /// Whether the member's leases get a slice of work before the next output.
+    has_new_slice: bool,
 }
 
 impl Worker {
@@ -89,7 +105,6 @@ impl Worker {
         if !seeds.exchange.has_any_table() {
             keys.distrust_key_file();
         }
-        let unsealer = Unsealer::new(id, &secret);
         let mut rng = ChaCha20Rng::from_seed(seed);
         let context = Context {
             id,
@@ -112,7 +127,9 @@ impl Worker {
             election: Election::default(),
             store: BlockStore::default(),
             seats: Seats::default(),
-            participant: Participant::new(unsealer, seeds, policies),
+            seeds,
+            member: Member::new(Unsealer::new(id, &secret), policies.clone()),
+            participant: Participant::new(Unsealer::new(id, &secret), policies),
             coordinator: None,
             coordinated_term: 0,
             probe_read: None,
@@ -122,6 +139,7 @@ impl Worker {
             utilization: Utilization::default(),
             was_stocked: false,
             has_new_input: true,
+            has_new_slice: false,
         }
     }
 
@@ -133,9 +151,25 @@ impl Worker {
         }
     }
 
+    /// Handles a message of an agent or a replica, whose identity the transport has authenticated.
+    pub fn handle_member_message(&mut self, now: Now, sender: NodeId, message: MemberMessage) {
+        self.set_time(now);
+        if !self.context.id.is_spare() {
+            let (member, mut environment) = self.borrow_member();
+            member.handle_member_message(&mut environment, sender, message);
+        }
+    }
+
+    /// Handles the response to an [`Output::FetchInput`] of `digest`. A failed call needs no notice.
+    pub fn handle_fetched_input(&mut self, now: Now, digest: Digest, input: Option<BatchInput>) {
+        self.set_time(now);
+        self.member.handle_fetched_input(digest, input);
+    }
+
     /// Handles the ledger's response to `call`. A failed call needs no notice.
     pub fn handle_ledger_response(&mut self, now: Now, call: LedgerCall, response: GroupResponse) {
         self.set_time(now);
+        self.has_new_input = true;
         if let Some((_, member, id)) = self.probe_read.take_if(|read| read.0 == call) {
             (self.context).send_to_member(member, Message::ProbeResponse { id });
         }
@@ -145,10 +179,15 @@ impl Worker {
         match (response, &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
             // The next term withdraws all stock from before the recovery.
-            (GroupResponse::Leases(polled), _)
-                if polled.recovery_id != self.context.recovery_id =>
-            {
-                self.coordinator = None
+            (
+                GroupResponse::BatchLeases(PolledLeases { recovery_id, .. })
+                | GroupResponse::Leases(PolledLeases { recovery_id, .. }),
+                _,
+            ) if recovery_id != self.context.recovery_id => self.coordinator = None,
+            (GroupResponse::BatchLeases(polled), Some(coordinator)) => {
+                (polled.leases.iter())
+                    .for_each(|entry| self.store.record_lease(entry.lease.blocks));
+                coordinator.handle_batch_leases(&mut self.context, call, polled)
             }
             (GroupResponse::Leases(polled), Some(coordinator)) => {
                 (polled.leases.iter()).for_each(|lease| self.store.record_lease(lease.blocks));
@@ -164,16 +203,21 @@ impl Worker {
                     tracing::warn!(%digest, "ignored a fetched job that has another digest");
                 }
             }
-            (GroupResponse::Reported { lost_tokens, .. }, Some(coordinator)) => {
-                coordinator.handle_reported(&self.context, call, &lost_tokens)
-            }
-            (GroupResponse::BatchLeases(_) | GroupResponse::SharesReceived, _) | (_, None) => {}
+            (
+                GroupResponse::Reported {
+                    lost_tokens,
+                    live_rows,
+                },
+                Some(coordinator),
+            ) => coordinator.handle_reported(&self.context, call, &lost_tokens, &live_rows),
+            (GroupResponse::SharesReceived, _) | (_, None) => {}
         }
     }
 
     /// Handles the passing of time, and the messages that the worker has sent to itself.
     pub fn handle_timeout(&mut self, now: Now) {
         self.set_time(now);
+        self.has_new_input |= now.monotonic >= self.context.clock.get_monotonic_wake_time();
         while let Some(message) = self.context.loopback.pop_front() {
             self.route_message(self.context.id, message);
         }
@@ -181,6 +225,10 @@ impl Worker {
 
     /// Returns whether [`Self::poll_output`] has something to return.
     pub fn has_output(&mut self) -> bool {
+        if std::mem::take(&mut self.has_new_slice) {
+            let (member, mut environment) = self.borrow_member();
+            member.take_steps(&mut environment);
+        }
         if std::mem::take(&mut self.has_new_input) {
             self.process_inputs();
         }
@@ -195,7 +243,7 @@ impl Worker {
 
     /// Returns the monotonic time of the next [`Self::handle_timeout`], which may be the present.
     pub fn get_next_timeout(&self) -> Duration {
-        match self.context.loopback.is_empty() {
+        match self.context.loopback.is_empty() && !self.member.has_work() {
             true => self.context.clock.get_monotonic_wake_time(),
             false => self.context.clock.get_monotonic_now(),
         }
@@ -208,7 +256,7 @@ impl Worker {
 
     /// Replaces the topology.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        self.participant.replace_topology(&topology);
+        self.seeds.exchange.set_topology(&topology);
         self.context.topology = topology;
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.check_topology(&self.context);
@@ -217,11 +265,13 @@ impl Worker {
 
     /// Replaces the cluster record.
     pub fn set_record(&mut self, record: &ClusterRecord) {
+        self.member.set_record(record);
         self.participant.set_record(record);
     }
 
     /// Replaces the approved policies.
     pub fn set_policies(&mut self, policies: Arc<PolicySet>) {
+        self.member.set_policies(policies.clone());
         self.participant.set_policies(policies);
     }
 
@@ -248,8 +298,7 @@ impl Worker {
         WorkerStatus {
             is_spare: self.context.id.is_spare(),
             has_key: self.keys.get_key_share().is_some(),
-            is_seed_table_missing: (self.participant.seeds)
-                .is_table_missing(&self.context, &self.liveness),
+            is_seed_table_missing: (self.seeds).is_table_missing(&self.context, &self.liveness),
             key_generation: self
                 .keys
                 .get_key_share()
@@ -263,7 +312,8 @@ impl Worker {
             utilization: self.utilization.get_mean(),
             was_stocked: self.was_stocked,
             guest_seat_count: self.seats.count_guest_seats(&self.context),
-            session_count: self.participant.count_sessions(),
+            session_count: self.member.count_sessions() + self.participant.count_sessions(),
+            unleased_input_byte_count: self.member.count_unleased_input_bytes(),
             counters: self.context.counters,
         }
     }
@@ -271,11 +321,24 @@ impl Worker {
     fn set_time(&mut self, now: Now) {
         self.context.clock.set_monotonic_now(now.monotonic);
         self.context.wall_time = now.wall;
-        self.has_new_input = true;
+        self.has_new_slice = true;
+    }
+
+    fn borrow_member(&mut self) -> (&mut Member, Environment<'_>) {
+        let environment = Environment {
+            context: &mut self.context,
+            store: &mut self.store,
+            liveness: &self.liveness,
+            tables: self.seeds.exchange.get_tables(),
+            key: self.keys.get_key_share(),
+            coordinator: self.election.get_leadership().member,
+        };
+        (&mut self.member, environment)
     }
 
     /// Authorizes a message by its sender: a worker of another group takes part in preprocessing only.
     fn route_message(&mut self, sender: WorkerId, message: Message) {
+        self.has_new_input |= !matches!(message, Message::Batch(..));
         let context = &mut self.context;
         let is_member = sender.group == context.id.group && !sender.is_spare();
         let get_shard = |worker| context.topology.get_worker_shard(worker);
@@ -298,6 +361,7 @@ impl Worker {
                     .handle_generation(context, &mut self.store, sender, message)
                 {
                     self.election.record_finished_batch();
+                    self.member.handle_new_blocks();
                     self.liveness
                         .set_own_stock(context, self.store.list_holdings(), true);
                 }
@@ -336,8 +400,16 @@ impl Worker {
                     tracing::warn!(member, %error, "a key message failed");
                 }
             }
-            Message::Seeds(message) => {
-                (self.participant.seeds).handle_message(context, member, message)
+            Message::Seeds(message) => (self.seeds).handle_message(context, member, message),
+            Message::Batch(id, message) => {
+                if let (BatchMessage::Answer(answer), Some(coordinator)) =
+                    (&message, &mut self.coordinator)
+                {
+                    coordinator.handle_row_answer(context, member, id, answer.clone());
+                    self.has_new_input = true;
+                }
+                let (own_member, mut environment) = self.borrow_member();
+                own_member.handle_peer_message(&mut environment, member, id, message);
             }
             Message::Start(lease, plan) => self.start_plan(member, lease, plan),
             Message::Shares(token, shares) => {
@@ -375,6 +447,7 @@ impl Worker {
             && let Err(reason) = (self.participant).start_plan(
                 context,
                 &mut self.store,
+                self.seeds.exchange.get_tables(),
                 key,
                 self.liveness.get_live_members(),
                 coordinator,
@@ -406,7 +479,9 @@ impl Worker {
             self.store.raise_floor(epoch, floor);
         }
         (self.seats).stop_generators(self.context.id.group, retention.first_epochs);
-        self.participant.drop_sessions(&self.context, retention);
+        self.member.drop_sessions(&retention.batch_tokens);
+        self.participant
+            .drop_sessions(&self.context, &retention.tokens);
     }
 
     fn observe_leadership(&mut self, leadership: Leadership) {
@@ -457,11 +532,11 @@ impl Worker {
             return;
         }
         self.update_keys();
+        self.member.check_timeouts(&mut self.context);
         self.liveness.update_suspicions(&mut self.context);
         // At the next start, a stored table would pass a foreign key file as this worker's.
         if !self.keys.is_key_file_distrusted() {
-            (self.participant.seeds)
-                .send_requests(&mut self.context, self.liveness.get_live_members());
+            (self.seeds).send_requests(&mut self.context, self.liveness.get_live_members());
         }
         self.update_own_state();
         if now >= self.next_measurement_time {
@@ -512,7 +587,7 @@ impl Worker {
             leadership,
             needs_coordinator: !has_coordinator,
             has_key: self.keys.get_key_share().is_some(),
-            seed_table_id: self.participant.seeds.exchange.get_table_id(),
+            seed_table_id: self.seeds.exchange.get_table_id(),
             is_leaving,
             ..coordinator_state
         };

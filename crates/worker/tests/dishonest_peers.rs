@@ -5,17 +5,21 @@ mod support;
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use bulwark_sealing::trim_job;
+use bulwark_messages::{batch_api::MemberMessage, ledger_api::GroupRequest};
 use bulwark_types::{
-    ids::{EpochId, GroupId, WorkerId},
-    job::{FailureReason, Job, Outcome},
+    batch::{BatchInput, BatchLease, CommittedLease, MAX_BATCH_INPUT_BYTES},
+    ids::{BankId, EpochId, GroupId, NodeId, WorkerId},
+    job::{FailureReason, Outcome},
 };
 use bulwark_worker::{
     Message,
-    message::{Abstention, Answer, EpochPlan, Generation, Plan, Seat},
+    message::{
+        Abstention, BatchMessage, BatchPlan, EpochPlan, Generation, LeaseId, PlanId, RowAnswer,
+        Seat,
+    },
 };
 use bytes::Bytes;
-use support::{World, get_member, to_duration};
+use support::{World, get_member, ledger::LEADER, to_duration};
 
 /// Records what `select` returns for each later message.
 fn record_messages<T: 'static>(
@@ -38,61 +42,142 @@ fn deliver_message(world: &mut World, sender: WorkerId, recipient: WorkerId, mes
 }
 
 #[test]
-fn coordinator_refuses_inputs_with_another_digest() {
+fn member_refuses_a_fetched_input_with_another_digest() {
     let mut world = World::start(1, 1);
-    let [job, other_job] = [(); 2].map(|()| world.build_job());
-    world.submit_job(job);
-    *world.ledger.inputs.values_mut().next().unwrap() = trim_job(&other_job, GroupId(0)).into();
-    let started_ids = record_messages(&mut world, |message| match message {
-        Message::Start(lease, _) => Some(lease.job.header.job_id),
-        _ => None,
+    let checks = [world.build_check()];
+    // Both inputs are valid for this header.
+    let [batch, other_batch] = [(); 2].map(|()| world.seal_batch(&checks, 0));
+    let digest = batch.inputs[1].get_digest();
+    world.member_filter = Box::new(|sender, _, _| sender != NodeId::Agent(BankId(1).into()));
+    world.collects_again = false;
+    world.submit_batch(batch);
+    (world.agent_inputs).insert(digest, other_batch.inputs[1].get_input().clone());
+    let rounds = record_messages(&mut world, |message| {
+        support::has_round(message, 0).then_some(())
     });
     world.run_for(to_duration(200));
-    assert!(
-        !started_ids.borrow().contains(&other_job.header.job_id),
-        "the coordinator has started a job that is not the lease's"
+    assert!(world.fetch_count > 0 && rounds.borrow().is_empty());
+    assert!(world.ledger.results.is_empty());
+}
+
+#[test]
+fn flood_of_one_bank_is_bounded_and_displaces_no_input_of_another() {
+    let mut world = World::start(1, 1);
+    let member = world.get_follower(1);
+    world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
+    world.set_lease_loss(true);
+    world.submit_job();
+    world.run_for(to_duration(1));
+    let count_bytes = |world: &World| world.get_status(member).unleased_input_byte_count;
+    let send_input = |world: &mut World, length: usize| {
+        let (lifetime_ms, input) = (u32::MAX, BatchInput(vec![0; length].into()));
+        world.call_worker(member, |worker, now| {
+            worker.handle_member_message(
+                now,
+                NodeId::Agent(BankId(7).into()),
+                MemberMessage::Input { lifetime_ms, input },
+            )
+        })
+    };
+    let honest_byte_count = count_bytes(&world);
+    send_input(&mut world, MAX_BATCH_INPUT_BYTES + 1);
+    assert_eq!(count_bytes(&world), honest_byte_count);
+    (0..100).for_each(|index| send_input(&mut world, MAX_BATCH_INPUT_BYTES - index));
+    assert!((1 << 20..=2 << 20).contains(&(count_bytes(&world) - honest_byte_count)));
+
+    let lease = world.get_newest_lease();
+    for offset in 1..=3 {
+        let (lease, admitted_rows) = (lease.clone(), Some(lease.rows));
+        world.call_worker(world.get_follower(offset), |worker, now| {
+            worker.handle_member_message(
+                now,
+                LEADER,
+                MemberMessage::Start {
+                    lease,
+                    admitted_rows,
+                },
+            )
+        });
+    }
+    world.assert_no_double_work(25);
+    assert_eq!(world.get_status(member).counters.input_fetch_count, 0);
+    // No coordinator has heard of the lease, so only their lifetime ends the session and the inputs.
+    world.run_for(to_duration(66_000));
+    assert_eq!(
+        (count_bytes(&world), world.get_status(member).session_count),
+        (0, 0)
     );
 }
 
-/// Returns how many members sign the rejection of a valid job that the coordinator sends after `alter_job`,
-/// and in which it claims to have found an error.
-fn count_rejection_signers(alter_job: impl FnOnce(&mut Job)) -> usize {
+#[test]
+fn coordinator_reports_no_signature_with_a_wrong_share() {
     let mut world = World::start(1, 1);
-    let starts = record_messages(&mut world, |message| match message {
-        Message::Start(lease, plan) => Some((lease.clone(), *plan)),
-        _ => None,
-    });
-    // A member keeps the first copy of a lease, so the original must not precede the altered one.
-    let mut record_start = std::mem::replace(&mut world.filter, Box::new(|_, _, _| true));
-    world.filter = Box::new(move |sender, recipient, message| {
-        record_start(sender, recipient, message) && !matches!(message, Message::Start(..))
-    });
-    let job = world.build_job();
-    world.submit_job(job);
-    for _ in 0..100 {
-        if starts.borrow().is_empty() {
-            world.run_for(to_duration(1));
+    let (coordinator, member) = (world.get_coordinator(), world.get_follower(1));
+    world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
+    world.request_filter = Box::new(|_, request| !matches!(request, GroupRequest::SubmitShares(_)));
+    let answers = Rc::<RefCell<Vec<_>>>::default();
+    let record = answers.clone();
+    world.filter = Box::new(move |sender, _, message| match message {
+        Message::Batch(id, BatchMessage::Answer(RowAnswer::Signed(shares))) if sender == member => {
+            record.borrow_mut().push((*id, shares.clone()));
+            false
         }
-    }
-    let (mut lease, mut plan) = starts.borrow()[0].clone();
-    alter_job(Arc::make_mut(&mut Arc::make_mut(&mut lease).job));
-    let followers = [1, 2, 3].map(|offset| world.get_follower(offset));
-    plan.id.sequence += 1;
-    let rejection = Plan {
-        members: followers.iter().map(|worker| worker.member).collect(),
+        _ => true,
+    });
+    world.submit_job();
+    world.run_for(to_duration(20));
+    let (id, mut shares) = answers.take().remove(0);
+    shares[0].share[0] ^= 1;
+    let message = Message::Batch(id, BatchMessage::Answer(RowAnswer::Signed(shares)));
+    deliver_message(&mut world, member, coordinator, message);
+    world.filter = Box::new(|_, _, _| true);
+    world.assert_no_double_work(200);
+}
+
+/// Returns how many members sign the rejection of a valid job whose lease the coordinator sends after
+/// `alter_lease`, and in which it claims to have found an error.
+fn count_rejection_signers(alter_lease: impl FnOnce(&mut BatchLease)) -> usize {
+    let mut world = World::start(1, 1);
+    let members = world.get_followers([1, 2, 3]);
+    world.ledger.first_members = Some(members);
+    world.set_lease_loss(true);
+    world.submit_job();
+    world.run_for(to_duration(1));
+    let mut lease = world.get_newest_lease();
+    alter_lease(Arc::make_mut(&mut lease));
+    let (id, admitted_rows) = (LeaseId::new(&lease), lease.rows);
+    let committed = CommittedLease {
+        lease,
+        admitted_rows,
+    };
+    let rejection = BatchPlan {
+        id: PlanId {
+            term: 1,
+            sequence: 0,
+        },
+        members,
         is_rejection: true,
-        ..plan
     };
     let outcomes = record_messages(&mut world, |message| match message {
-        Message::Answer(_, Answer::Signature(signature)) => Some(signature.outcome),
+        Message::Batch(_, BatchMessage::Answer(RowAnswer::Signed(shares))) => {
+            Some(shares[0].outcome)
+        }
         _ => None,
     });
     let coordinator = world.get_coordinator();
-    for follower in followers {
-        let finding = Message::Answer(lease.token, Answer::Abstention(Abstention::InvalidInput));
-        deliver_message(&mut world, coordinator, follower, finding);
-        let message = Message::Start(lease.clone(), rejection);
-        deliver_message(&mut world, coordinator, follower, message);
+    for follower in members.iter().map(get_member) {
+        let finding = BatchMessage::Answer(RowAnswer::Abstained(
+            admitted_rows,
+            Abstention::InvalidInput,
+        ));
+        for message in [finding, BatchMessage::Plan(committed.clone(), rejection)] {
+            deliver_message(
+                &mut world,
+                coordinator,
+                follower,
+                Message::Batch(id, message),
+            );
+        }
     }
     world.run_for(to_duration(200));
     let is_rejection =
@@ -110,7 +195,7 @@ fn members_sign_no_rejection_of_inputs_that_they_can_read() {
 #[should_panic(expected = "LEAK22: members reject a job that their coordinator has altered")]
 fn members_sign_no_rejection_of_inputs_that_the_coordinator_has_altered() {
     assert!(
-        count_rejection_signers(|job| job.contributions.reverse()) == 0,
+        count_rejection_signers(|lease| lease.header.id.sequence += 1) == 0,
         "LEAK22: members reject a job that their coordinator has altered"
     );
 }

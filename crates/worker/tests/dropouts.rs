@@ -4,12 +4,15 @@ mod support;
 
 use std::{cell::Cell, rc::Rc};
 
-use bulwark_messages::ledger_api::ReleaseReason;
+use bulwark_messages::ledger_api::{GroupRequest, ReleaseReason};
 use bulwark_types::{
     ids::{GroupId, NodeId, WorkerId},
     job::Outcome,
 };
-use bulwark_worker::{Message, Worker, message::Answer};
+use bulwark_worker::{
+    Message, Worker,
+    message::{BatchMessage, RowAnswer},
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::{World, get_member, to_duration};
@@ -34,7 +37,17 @@ fn healthy_group_wastes_nothing() {
     for status in (0..5).map(|member| world.get_status(get_member(member))) {
         assert!((pool_size..pool_size + 88).contains(&status.stock_block_count));
         assert_eq!(status.session_count, 0);
+        assert_eq!(
+            (
+                status.unleased_input_byte_count,
+                status.counters.input_fetch_count
+            ),
+            (0, 0)
+        );
     }
+    assert_eq!(counters.completed_lease_count, world.jobs.len() as u64);
+    // A report can overtake the last share on its way to the leader.
+    assert!(world.ledger.completion_count <= 1);
 }
 
 #[test]
@@ -53,8 +66,7 @@ fn starved_coordinator_reports_at_every_wake_up() {
 fn new_coordinator_continues_the_lease_on_the_same_triples() {
     for delay_ms in 1..=10 {
         let mut world = World::start(delay_ms, 1);
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
         world.run_for(to_duration(delay_ms));
         world.kill_worker(world.get_coordinator());
         world.run_load(to_duration(400));
@@ -67,8 +79,7 @@ fn new_coordinator_continues_the_lease_on_the_same_triples() {
 fn pause_of_a_member_repeats_only_its_own_leases() {
     let mut world = World::start(11, 2);
     for _ in 0..10 {
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
     }
     world.run_for(to_duration(4));
     let member = world.get_follower(1);
@@ -78,6 +89,30 @@ fn pause_of_a_member_repeats_only_its_own_leases() {
     let counters = world.get_status(world.get_coordinator()).counters;
     assert!(session_count > 0);
     assert_eq!(counters.repeated_plan_count, session_count);
+}
+
+#[test]
+fn paused_member_costs_a_batch_one_plan_timeout_and_no_triples() {
+    for (offset, delay_ms) in (1..4).flat_map(|offset| [(offset, 0), (offset, 3)]) {
+        let mut world = World::start_with_pool(offset.into(), 2, 64);
+        world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
+        let batch = world.build_batch(64);
+        world.submit_batch(batch);
+        world.run_for(to_duration(delay_ms));
+        world.pause_worker(world.get_follower(offset), to_duration(1000));
+        world.assert_no_double_work(world.config.plan_timeout.as_millis() as u64 + 30);
+        assert_eq!(world.count_repeated_plans(), 1);
+    }
+}
+
+#[test]
+fn later_batches_avoid_a_paused_member() {
+    let mut world = World::start(16, 2);
+    world.pause_worker(world.get_follower(1), to_duration(3000));
+    world.run_for(to_duration(160));
+    world.run_load(to_duration(1000));
+    world.assert_no_double_work(25);
+    assert_eq!(world.count_repeated_plans(), 0);
 }
 
 #[test]
@@ -219,8 +254,7 @@ fn restarted_members_of_an_idle_group_get_stock_and_memory_stays_bounded() {
 #[test]
 fn group_recovers_from_a_restart_of_all_members() {
     let mut world = World::start(8, 1);
-    let job = world.build_job();
-    world.submit_job(job);
+    world.submit_job();
     world.run_for(to_duration(3));
     (0..5).for_each(|member| world.boot_worker(get_member(member)));
     world.run_load(to_duration(1000));
@@ -236,7 +270,7 @@ fn group_recovers_from_a_ledger_that_forgot_terms_and_leases() {
         world.run_load(to_duration(1000));
     }
     world.check_verdicts();
-    world.ledger.log = old_log;
+    world.ledger.restore_log(old_log);
     world.run_for(to_duration(2000));
     world.run_load(to_duration(1000));
     assert!(world.check_verdicts() < to_duration(300));
@@ -322,10 +356,12 @@ fn job_keeps_its_attempts_while_restarted_members_wait_for_their_key() {
         // A member uses its stored share only once the ledger has named the group's key.
         world.get_node(member).is_cut_off_from_ledger = true;
     }
-    let job = world.build_job();
-    world.submit_job(job);
+    world.submit_job();
     world.run_for(to_duration(300));
-    assert_eq!(world.ledger.releases, [ReleaseReason::TriplesLost]);
+    assert_eq!(
+        world.ledger.list_release_reasons(),
+        [ReleaseReason::TriplesLost]
+    );
 
     for member in restarted_members {
         world.get_node(member).is_cut_off_from_ledger = false;
@@ -341,16 +377,21 @@ fn expired_job_shows_no_verdict_to_a_submitter_that_operates_a_member() {
     let (mut world, outcome) = (World::start(1, 1), Rc::new(Cell::new(None)));
     let signed_outcome = outcome.clone();
     world.filter = Box::new(move |_, _, message| match message {
-        Message::Answer(_, Answer::Signature(signature)) => {
-            signed_outcome.set(signed_outcome.get().or(Some(signature.outcome)));
+        Message::Batch(_, BatchMessage::Answer(RowAnswer::Signed(shares))) => {
+            signed_outcome.set(signed_outcome.get().or(Some(shares[0].outcome)));
             false
         }
         _ => true,
     });
-    let job = world.build_job();
-    let secret = &world.cluster.secrets[&NodeId::Agent(job.header.submitter.into())];
-    let key = secret.derive_verdict_key(&job.header);
-    world.submit_job(job);
+    let batch = world.build_batch(1);
+    let (header, nonce) = (
+        batch.lease.build_job_header(0).unwrap(),
+        batch.lease.applications[0].verdict_nonce,
+    );
+    let secret = &world.cluster.secrets[&NodeId::Agent(header.submitter.into())];
+    let key = secret.derive_batch_verdict_key(&header, nonce);
+    world.request_filter = Box::new(|_, request| !matches!(request, GroupRequest::SubmitShares(_)));
+    world.submit_batch(batch);
     world.run_for(to_duration(world.job_timeout_ms + 1000));
     assert_eq!(world.ledger.log.state.get_totals().expired_count, 1);
     let Some(Outcome::Succeeded {

@@ -17,7 +17,7 @@ fn start_with_files(seed: u64, source: &World, member_count: u8) -> World {
     // No request is in flight when the ledger is replaced.
     (0..5).for_each(|member| world.pause_worker(get_member(member), to_duration(101)));
     world.run_for(to_duration(100));
-    world.ledger = Ledger::new();
+    world.ledger = Ledger::new(support::WALL_ORIGIN);
     for id in (0..5).map(get_member) {
         let (node, source) = (world.get_node(id), &source.nodes[&id]);
         node.key_file = source.key_file.clone().filter(|_| id.member < member_count);

@@ -5,8 +5,8 @@ mod support;
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use bulwark_ledger::command::Command;
-use bulwark_worker::Message;
-use support::{World, get_member, to_duration};
+use bulwark_worker::{Message, message::BatchMessage};
+use support::{World, get_member, get_rounds, to_duration};
 
 fn set_ledger_outage(world: &mut World, is_down: bool) {
     (0..5).for_each(|member| world.get_node(get_member(member)).is_cut_off_from_ledger = is_down);
@@ -19,20 +19,19 @@ fn blocks_of_a_forgotten_lease_mask_no_other_inputs() {
         let (loses_starts, loses_coordinator) = (seed % 3 == 2, seed % 3 > 0);
         let coordinator = world.get_coordinator();
         let used_ranges = Rc::<RefCell<BTreeMap<_, _>>>::default();
-        let (record, mut first_token) = (used_ranges.clone(), None);
-        world.filter = Box::new(move |_, _, message| match message {
-            Message::Start(lease, _) => {
-                *first_token.get_or_insert(lease.token) != lease.token || !loses_starts
+        let record = used_ranges.clone();
+        world.filter = Box::new(move |_, _, message| {
+            if let Message::Batch(id, BatchMessage::Rounds(rounds)) = message {
+                record.borrow_mut().insert(*id, rounds.blocks);
             }
-            Message::Shares(token, shares) => {
-                record.borrow_mut().insert(*token, shares.blocks);
-                true
-            }
-            _ => true,
+            true
         });
+        world.ledger.first_members =
+            Some(world.get_followers([0, 1 + seed as u8 % 2, 3 + seed as u8 / 15]));
+        world.member_filter =
+            Box::new(move |_, recipient, _| !loses_starts || recipient == coordinator);
         let saved_log = world.ledger.log.clone();
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
         while used_ranges.borrow().is_empty() {
             assert!(world.now < to_duration(3000));
             world.run_for(to_duration(1));
@@ -43,12 +42,13 @@ fn blocks_of_a_forgotten_lease_mask_no_other_inputs() {
         }
         world.run_for(to_duration(2000));
 
-        world.ledger.log = saved_log;
+        world.member_filter = Box::new(|_, _, _| true);
+        world.ledger.first_members = None;
+        world.ledger.restore_log(saved_log);
         set_ledger_outage(&mut world, false);
         world.run_for(to_duration(2000));
         world.jobs.clear();
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
         world.check_verdicts();
         let ranges = Vec::from_iter(used_ranges.take().into_values());
         assert!(!ranges[1..].contains(&ranges[0]), "seed {seed}");
@@ -66,8 +66,9 @@ fn no_block_from_before_a_recovery_is_used_after_it() {
         world.filter = Box::new(move |sender, recipient, _| {
             lost_members.contains(&sender) == lost_members.contains(&recipient)
         });
-        let job = world.build_job();
-        world.submit_job(job);
+        world.ledger.first_members = Some(world.get_followers([0, 1, 2]));
+        world.member_filter = Box::new(move |_, recipient, _| lost_members.contains(&recipient));
+        world.submit_job();
         world.run_for(to_duration(10));
         set_ledger_outage(&mut world, true);
         lost_members
@@ -77,11 +78,14 @@ fn no_block_from_before_a_recovery_is_used_after_it() {
 
         world.filter = Box::new(move |_, _, message| {
             assert!(
-                !matches!(message, Message::Shares(_, shares) if shares.blocks.epoch.term <= old_term)
+                get_rounds(message).is_none_or(|message| message.rounds.rounds.is_empty()
+                    || message.blocks.epoch.term > old_term)
             );
             true
         });
-        world.ledger.log = saved_log;
+        world.ledger.first_members = None;
+        world.member_filter = Box::new(|_, _, _| true);
+        world.ledger.restore_log(saved_log);
         set_ledger_outage(&mut world, false);
         world.run_for(to_duration(logging_delay_ms));
         world
@@ -111,8 +115,7 @@ fn a_term_that_is_taken_up_at_the_start_of_an_epoch_is_replaced() {
             world.ledger.append_entry(world.now, &[command]);
         }
         world.run_for(to_duration(1000));
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
         world.check_verdicts();
     }
 }

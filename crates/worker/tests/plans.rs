@@ -2,20 +2,16 @@
 
 mod support;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use bulwark_mpc::field::Fp;
-use bulwark_types::job::{FailureReason, Outcome};
-use bulwark_worker::{MemberSet, Message, message::Plan};
+use bulwark_messages::{batch_api::MemberMessage, ledger_api::GroupRequest};
+use bulwark_mpc::circuit::OpeningKind;
+use bulwark_worker::{MemberSet, Message, message::BatchMessage};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::{World, get_member, has_round, to_duration};
 
 const HOP_MS: u64 = 10;
-/// The lease's way from the ledger, the fetch of its inputs, and the result's way back.
-const LEDGER_HOP_COUNT: u64 = 4;
-/// Steps 0 to 6 are the rounds.
-const SIGNATURE_STEP: u8 = 7;
 
 fn start_distant_world(seed: u64, hop_ms: u64) -> World {
     let mut world = World::start(seed, 2);
@@ -24,59 +20,81 @@ fn start_distant_world(seed: u64, hop_ms: u64) -> World {
     world
 }
 
-fn count_repeated_plans(world: &World) -> u64 {
-    world
-        .get_status(world.get_coordinator())
-        .counters
-        .repeated_plan_count
+fn count_rounds(world: &World) -> u8 {
+    world.observer.find_round(OpeningKind::Outputs) + 1
 }
 
-/// Once a member of the first plan, other than the coordinator, reaches `step`, drops all that it and
-/// up to `member_count - 1` others of them send. Returns the plans.
-fn silence_members(world: &mut World, step: u8, member_count: usize) -> Rc<RefCell<Vec<Plan>>> {
-    let (coordinator, plans) = (world.get_coordinator(), Rc::<RefCell<Vec<Plan>>>::default());
-    let (record, mut silent_members) = (plans.clone(), MemberSet::default());
+/// Submits a batch. Once a member of its first plan reaches `step`, drops all that it and `member_count - 1`
+/// others of them send. The steps are the rounds, and then the signature.
+fn silence_members(world: &mut World, step: u8, member_count: usize) {
+    let batch = world.build_batch(3);
+    world.submit_batch(batch);
+    let members = MemberSet::from_mask(world.get_newest_lease().member_mask);
+    let silent_members = Rc::<Cell<MemberSet>>::default();
+    let (group, record) = (world.get_coordinator().group, silent_members.clone());
     world.filter = Box::new(move |sender, _, message| {
-        if let Message::Start(_, plan) = message {
-            record.borrow_mut().push(*plan);
+        let has_reached_step = has_round(message, step)
+            || matches!(message, Message::Batch(_, BatchMessage::Answer(_)));
+        if has_reached_step && record.get().is_empty() {
+            let peers = members - MemberSet::from_member(sender.member);
+            record.set(
+                [sender.member]
+                    .into_iter()
+                    .chain(peers.iter())
+                    .take(member_count)
+                    .collect(),
+            );
         }
-        let has_reached_step = has_round(message, step) || matches!(message, Message::Answer(..));
-        if has_reached_step && sender != coordinator && silent_members.is_empty() {
-            let followers = record.borrow()[0].members - MemberSet::from_member(coordinator.member);
-            silent_members = [sender.member]
-                .into_iter()
-                .chain(followers.iter().filter(|&member| member != sender.member))
-                .take(member_count)
-                .collect();
-        }
-        sender.group != coordinator.group || !silent_members.contains(sender.member)
+        sender.group != group || !record.get().contains(sender.member)
     });
-    plans
+    // The first member to sign sends the leader its shares before it is found to have reached that step.
+    world.request_filter = Box::new(move |sender, request| {
+        let members = silent_members.get();
+        !matches!(request, GroupRequest::SubmitShares(_))
+            || !(members.is_empty() || members.contains(sender.member))
+    });
 }
 
 #[test]
-fn lease_takes_nine_hops_with_any_three_members_and_ten_without_seed_tables() {
+fn lease_takes_one_hop_for_its_start_each_round_and_its_shares() {
     for (dead_count, uses_seed_tables) in [(0, true), (1, true), (2, true), (0, false), (2, false)]
     {
         let mut world = start_distant_world(1, HOP_MS);
         (1..=dead_count).for_each(|offset| world.kill_worker(world.get_follower(offset)));
         world.run_for(to_duration(1000));
         world.uses_seed_tables = uses_seed_tables;
-        let job = world.build_job();
-        world.submit_job(job);
+        // The commit overlaps the masked rounds.
+        world.ledger.commit_delay = to_duration(2 * HOP_MS);
+        let batch = world.build_batch(5);
+        world.submit_batch(batch);
         let hop_count = world.check_verdicts().as_millis() as u64 / HOP_MS;
-        assert_eq!(
-            hop_count,
-            9 + u64::from(!uses_seed_tables) + LEDGER_HOP_COUNT
-        );
+        assert_eq!(hop_count, u64::from(count_rounds(&world)) + 2);
+        assert!(hop_count <= 9);
+    }
+}
+
+#[test]
+fn lease_has_one_message_for_each_round_and_peer() {
+    for row_count in [1, 30] {
+        let mut world = start_distant_world(1, HOP_MS);
+        let message_count = Rc::new(Cell::new(0));
+        let counter = message_count.clone();
+        world.filter = Box::new(move |_, _, message| {
+            counter.update(|count| count + u8::from(matches!(message, Message::Batch(..))));
+            true
+        });
+        let batch = world.build_batch(row_count);
+        world.submit_batch(batch);
+        world.check_verdicts();
+        // Each member also answers the coordinator.
+        assert_eq!(message_count.get(), 3 * (2 * count_rounds(&world) + 1));
     }
 }
 
 #[test]
 fn only_three_members_get_a_lease() {
     let mut world = start_distant_world(2, HOP_MS);
-    let job = world.build_job();
-    world.submit_job(job);
+    world.submit_job();
     world.run_for(to_duration(5 * HOP_MS));
     let session_counts = (0..5).map(|member| world.get_status(get_member(member)).session_count);
     assert_eq!(session_counts.sum::<usize>(), 3);
@@ -87,60 +105,54 @@ fn long_round_trip_causes_no_second_plan() {
     let mut world = start_distant_world(3, 80);
     world.run_load(to_duration(1000));
     world.assert_no_double_work(1400);
-    assert_eq!(count_repeated_plans(&world), 0);
+    assert_eq!(world.count_repeated_plans(), 0);
 }
 
 #[test]
 fn another_plan_replaces_one_or_two_members_in_any_step() {
+    let signature_step = count_rounds(&World::start(0, 1));
     for (hop_ms, max_latency_ms) in [(1, 350), (HOP_MS, 500)] {
-        for (step, member_count) in (0..=SIGNATURE_STEP).flat_map(|step| [(step, 1), (step, 2)]) {
+        for (step, member_count) in (0..=signature_step).flat_map(|step| [(step, 1), (step, 2)]) {
             let mut world = start_distant_world(step.into(), hop_ms);
             world.uses_seed_tables = step % 2 == 0;
             silence_members(&mut world, step, member_count);
-            let job = world.build_job();
-            world.submit_job(job);
             world.assert_no_double_work(max_latency_ms);
-            assert!(count_repeated_plans(&world) > 0);
+            assert!(world.count_repeated_plans() > 0);
         }
     }
 }
 
-/// The world asserts that the shares after round 0 are all under one polynomial.
 #[test]
-fn plans_with_inconsistent_shares_open_one_transcript() {
-    let mut rejection_count = 0;
-    for (wrong_member, step) in (0..5).flat_map(|member| [0, 1, 2, 5].map(|step| (member, step))) {
-        let mut world = start_distant_world(4, HOP_MS);
-        let plans = silence_members(&mut world, step, 1);
-        let job = world.build_job_with_shares(Fp::ONE, Some(wrong_member));
-        let header = job.header.clone();
-        world.submit_job(job);
-        world.run_for(to_duration(1500));
-        let outcome = world.get_outcome(&header);
-        // A verdict needs three members with the true shares.
-        let was_active = plans.borrow()[0].members.contains(wrong_member);
-        assert!(!was_active || matches!(outcome, Outcome::Failed(_)));
-        rejection_count += u32::from(outcome == Outcome::Failed(FailureReason::InputInvalid));
+fn lost_start_or_commit_costs_one_plan_timeout() {
+    for (loses_start, is_one_member) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut world = World::start(4, 1);
+        let member = world.get_follower(1);
+        world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
+        world.member_filter = Box::new(move |_, recipient, message| match message {
+            _ if is_one_member && recipient != member => true,
+            MemberMessage::Start { .. } => !loses_start,
+            MemberMessage::Commit { .. } => loses_start,
+            MemberMessage::Input { .. } => true,
+        });
+        let batch = world.build_batch(3);
+        world.submit_batch(batch);
+        world.assert_no_double_work(130);
+        assert_eq!(world.count_repeated_plans(), 1);
     }
-    assert!(rejection_count >= 8, "{rejection_count}");
 }
 
 #[test]
-fn verdict_is_right_despite_inconsistent_shares_outside_the_plan() {
-    let mut verdict_count = 0;
-    for wrong_member in 0..5 {
-        let mut world = start_distant_world(4, HOP_MS);
-        let job = world.build_job_with_shares(Fp::ONE, Some(wrong_member));
-        // With a first balance of one cent, the total is within the exposure limit.
-        world.jobs[0].2 = true;
-        world.submit_job(job);
-        world.run_for(to_duration(1500));
-        if let Outcome::Succeeded { .. } = world.get_outcome(&world.jobs[0].0) {
-            world.check_verdicts();
-            verdict_count += 1;
-        }
-    }
-    assert!(verdict_count > 0);
+fn coordinator_reports_the_results_whose_shares_the_leader_has_missed() {
+    let mut world = World::start(4, 1);
+    world.request_filter = Box::new(|_, request| !matches!(request, GroupRequest::SubmitShares(_)));
+    world.load_row_count = 2;
+    world.run_load(to_duration(400));
+    world.assert_no_double_work(175);
+    assert_eq!(
+        (world.count_repeated_plans(), world.ledger.completion_count),
+        (0, 20)
+    );
 }
 
 #[test]
@@ -150,6 +162,7 @@ fn leases_finish_despite_loss_and_reordering() {
         world.delay = to_duration(2)..=to_duration(15);
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         world.filter = Box::new(move |_, _, message| message.is_bulk() || !rng.random_bool(0.03));
+        world.load_row_count = 1 + seed as usize % 2;
         world.run_load(to_duration(3000));
         world.assert_no_double_work(1500);
     }
@@ -160,13 +173,12 @@ fn new_coordinator_finishes_a_lease_that_only_some_members_have_received() {
     for (hop_ms, recipient_count) in [(1, 1), (1, 2), (HOP_MS, 1), (HOP_MS, 2)] {
         let mut world = start_distant_world(6, hop_ms);
         let (coordinator, mut start_count) = (world.get_coordinator(), 0);
-        world.filter = Box::new(move |sender, _, message| {
-            let is_start = sender == coordinator && matches!(message, Message::Start(..));
+        world.member_filter = Box::new(move |_, _, message| {
+            let is_start = matches!(message, MemberMessage::Start { .. });
             start_count += u8::from(is_start);
             !is_start || start_count <= recipient_count
         });
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
         world.run_for(to_duration(4 * hop_ms));
         world.kill_worker(coordinator);
         world.assert_no_double_work(1000);
@@ -177,11 +189,44 @@ fn new_coordinator_finishes_a_lease_that_only_some_members_have_received() {
 fn concurrent_leases_spread_over_the_members_that_do_not_coordinate() {
     let mut world = World::start(7, 1);
     for _ in 0..20 {
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
     }
     world.run_for(to_duration(4));
     for member in (1..5).map(|offset| world.get_follower(offset)) {
         assert!((13..=16).contains(&world.get_status(member).session_count));
     }
+    assert_eq!(world.get_status(world.get_coordinator()).session_count, 0);
+}
+
+/// Returns the members that take part in any of ten leases.
+fn list_active_members(world: &mut World) -> MemberSet {
+    (0..10).fold(MemberSet::default(), |members, _| {
+        world.run_load(to_duration(40));
+        members | MemberSet::from_mask(world.get_newest_lease().member_mask)
+    })
+}
+
+#[test]
+fn coordinator_takes_the_part_of_distant_members() {
+    let mut world = World::start(7, 1);
+    (3..=4)
+        .for_each(|offset| world.get_node(world.get_follower(offset)).send_delay = to_duration(20));
+    world.run_for(to_duration(3000));
+    assert_eq!(
+        list_active_members(&mut world),
+        world.get_followers([0, 1, 2])
+    );
+    world.assert_no_double_work(15);
+}
+
+#[test]
+fn coordinator_takes_a_part_once_another_member_is_saturated() {
+    let mut world = World::start(7, 1);
+    for _ in 0..2 {
+        world.call_worker(world.get_follower(1), |worker, now| {
+            worker.record_busy_time(now, now.monotonic)
+        });
+        world.run_for(to_duration(3000));
+    }
+    assert_eq!(list_active_members(&mut world), MemberSet::ALL);
 }

@@ -4,7 +4,7 @@ mod support;
 
 use bulwark_types::ids::GroupId;
 use bulwark_worker::{Counters, Message};
-use support::{World, get_member, to_duration};
+use support::{World, get_member, ledger::LEADER, to_duration};
 
 fn sum_counters(world: &World, get_count: fn(Counters) -> u64) -> u64 {
     (0..5)
@@ -29,13 +29,18 @@ fn more_failed_trials_than_the_ledger_has_epochs_stop_no_job() {
 }
 
 #[test]
-fn coordinator_that_cannot_fetch_inputs_is_replaced() {
-    let mut world = World::start(2, 1);
-    let coordinator = world.get_coordinator();
-    world.get_node(coordinator).is_cut_off_from_holders = true;
-    world.run_load(to_duration(4000));
-    world.assert_no_double_work(1200);
-    assert_eq!(world.get_term(), 2);
+fn member_that_no_agent_reaches_delays_no_job() {
+    for offset in [0, 1] {
+        let mut world = World::start(2, 1);
+        let member = world.get_follower(offset);
+        world.ledger.first_members = Some(world.get_followers([0, 1, 2]));
+        world.member_filter =
+            Box::new(move |sender, recipient, _| sender == LEADER || recipient != member);
+        world.are_agents_silent = true;
+        world.run_load(to_duration(4000));
+        world.assert_no_double_work(25);
+        assert_eq!((world.get_term(), world.count_repeated_plans()), (1, 0));
+    }
 }
 
 #[test]
@@ -60,9 +65,9 @@ fn ledger_that_is_slow_for_all_members_replaces_no_coordinator() {
 fn inputs_that_no_member_can_fetch_replace_no_coordinator() {
     let mut world = World::start(5, 1);
     world.job_timeout_ms = 60_000;
-    let job = world.build_job();
-    world.submit_job(job);
-    world.ledger.inputs.clear();
+    world.member_filter = Box::new(|sender, _, _| sender == LEADER);
+    world.are_agents_silent = true;
+    world.submit_job();
     world.run_for(to_duration(20_000));
     assert_eq!(world.get_term(), 1);
 }

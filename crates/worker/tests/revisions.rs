@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bulwark_ledger::{command::Command, state::LoggedRecord};
 use bulwark_messages::ledger_api::ReleaseReason;
+use bulwark_sealing::Sealer;
 use bulwark_types::{
     ids::BankId,
     job::Outcome,
@@ -19,7 +20,7 @@ const CONTRIBUTOR: BankId = BankId(1);
 
 /// Submits a job after the members at `offsets` from the coordinator have installed `change`.
 fn submit_after_revision(world: &mut World, offsets: &[u8], change: impl FnOnce(&mut Topology)) {
-    let job = world.build_job();
+    let batch = world.build_batch(1);
     let mut topology = world.cluster.topology.clone();
     change(&mut topology);
     let topology = Arc::new(topology);
@@ -28,13 +29,16 @@ fn submit_after_revision(world: &mut World, offsets: &[u8], change: impl FnOnce(
             worker.set_topology(topology.clone())
         });
     }
-    world.submit_job(job);
+    world.submit_batch(batch);
     world.run_for(to_duration(1000));
 }
 
 #[track_caller]
 fn assert_released(world: &World) {
-    assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
+    assert_eq!(
+        world.ledger.list_release_reasons(),
+        [ReleaseReason::Unsupported]
+    );
     assert!(world.ledger.results.is_empty());
 }
 
@@ -50,6 +54,7 @@ fn three_members_that_lack_a_bank_release_its_job() {
 #[test]
 fn a_coordinator_that_lacks_a_bank_has_three_other_members_evaluate() {
     let mut world = World::start(2, 1);
+    world.ledger.first_members = Some(world.get_followers([0, 1, 2]));
     submit_after_revision(&mut world, &[0, 1], |topology| {
         drop(topology.banks.remove(&CONTRIBUTOR))
     });
@@ -61,9 +66,9 @@ fn a_job_that_is_admitted_after_its_key_is_retired_is_released() {
     for uses_seed_tables in [false, true] {
         let mut world = World::start(3, 1);
         world.uses_seed_tables = uses_seed_tables;
-        let job = world.build_job();
+        let batch = world.build_batch(1);
         retire_key(&mut world);
-        world.submit_job(job);
+        world.submit_batch(batch);
         world.run_for(to_duration(1000));
         assert_released(&world);
     }
@@ -96,11 +101,11 @@ fn a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds() {
 fn job_whose_key_is_retired_does_not_fail_after_three_restarts() {
     let mut world = World::start(1, 1);
     world.job_timeout_ms = 60_000;
-    let job = world.build_job();
+    let batch = world.build_batch(1);
     retire_key(&mut world);
     (1..=3).for_each(|offset| world.boot_worker(world.get_follower(offset)));
     world.run_for(to_duration(2000));
-    world.submit_job(job);
+    world.submit_batch(batch);
     world.run_for(to_duration(2000));
     assert_released(&world);
 }
@@ -124,7 +129,9 @@ fn a_job_succeeds_once_its_third_reader_has_returned() {
 fn retire_key(world: &mut World) {
     assert!(world.ledger.results.is_empty());
     let previous = world.cluster.topology.clone();
-    let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
+    let secret = RootSecret::generate(&mut world.rng);
+    let key = secret.derive_verifying_key();
+    (world.cluster.sealers).insert(CONTRIBUTOR, Sealer::new(CONTRIBUTOR, &secret));
     let topology = &mut world.cluster.topology;
     (topology.banks.entry(CONTRIBUTOR)).and_modify(|entry| entry.verifying_key = key);
     topology.record_dropped_keys(&previous);
@@ -155,22 +162,25 @@ fn a_job_that_is_leased_before_its_key_is_retired_succeeds() {
     for uses_seed_tables in [false, true] {
         let mut world = World::start(7, 1);
         world.uses_seed_tables = uses_seed_tables;
-        world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
-        let (job, next_job) = (world.build_job(), world.build_job());
-        world.submit_job(job);
+        world.set_lease_loss(true);
+        let (batch, next_batch) = (world.build_batch(1), world.build_batch(1));
+        world.submit_batch(batch);
         world.run_for(to_duration(200));
         retire_key(&mut world);
-        world.ledger.lease_filter = Box::new(|_| true);
+        world.set_lease_loss(false);
         // The next job's lease shows the coordinator that it has missed one.
-        world.submit_job(next_job);
+        world.submit_batch(next_batch);
         world.run_for(to_duration(500));
-        assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
+        assert_eq!(
+            world.ledger.list_release_reasons(),
+            [ReleaseReason::Unsupported]
+        );
         let outcomes = Vec::from_iter(
             world
                 .ledger
                 .results
                 .values()
-                .map(|(result, _)| result.outcome),
+                .map(|(result, ..)| result.outcome),
         );
         assert!(matches!(outcomes[..], [Outcome::Succeeded { .. }]));
     }
@@ -182,14 +192,13 @@ fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
         let mut world = World::start(7, 1);
         world.uses_seed_tables = uses_seed_tables;
         // The first lease does not reach the group, and the second follows the retirement.
-        world.ledger.lease_filter =
-            Box::new(|polled| polled.leases.iter().all(|lease| lease.attempt > 0));
-        let job = world.build_job();
-        world.submit_job(job);
+        world.set_lease_loss(true);
+        world.submit_job();
         world.run_for(to_duration(100));
         retire_key(&mut world);
+        world.member_filter = Box::new(|_, _, _| true);
         world.run_for(to_duration(1000));
-        assert_eq!(world.ledger.releases, []);
+        assert_eq!(world.ledger.list_release_reasons(), []);
         assert_eq!(world.ledger.count_leases(), 2);
         world.check_verdicts();
     }
@@ -200,17 +209,21 @@ fn a_job_that_is_live_while_its_key_is_retired_succeeds_after_all_members_restar
     for uses_seed_tables in [false, true] {
         let mut world = World::start(8, 1);
         (world.uses_seed_tables, world.job_timeout_ms) = (uses_seed_tables, 60_000);
-        world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
-        let job = world.build_job();
-        world.submit_job(job);
+        world.set_lease_loss(true);
+        world.submit_job();
         world.run_for(to_duration(100));
         retire_key(&mut world);
         for worker in [0, 1, 2, 3, 4].map(|offset| world.get_follower(offset)) {
             world.boot_worker(worker);
         }
-        world.ledger.lease_filter = Box::new(|_| true);
+        world.set_lease_loss(false);
         world.run_for(to_duration(5000));
-        assert!(!world.ledger.releases.contains(&ReleaseReason::Unsupported));
+        assert!(
+            !world
+                .ledger
+                .list_release_reasons()
+                .contains(&ReleaseReason::Unsupported)
+        );
         world.check_verdicts();
     }
 }

@@ -14,17 +14,20 @@ use bulwark_worker::Message;
 use support::{World, get_member, to_duration};
 
 const GROUP: GroupId = GroupId(0);
-const SHORT_LENGTH: usize = 482;
-const LONG_LENGTH: usize = 822;
 
-/// Runs a job, and returns the length of its positions.
+/// Runs a job, and returns whether its positions use the seed table. Otherwise they have records.
 #[track_caller]
-fn run_job(world: &mut World) -> usize {
-    let job = world.build_job();
-    let length = job.contributions[0].0.len();
-    world.submit_job(job);
+fn run_job(world: &mut World) -> bool {
+    let checks = [world.build_check()];
+    let [long_batch, batch] = [false, true].map(|uses_seed_tables| {
+        world.uses_seed_tables = uses_seed_tables;
+        world.seal_batch(&checks, 0)
+    });
+    let [long_length, length] =
+        [&long_batch, &batch].map(|batch| batch.inputs[0].get_input().0.len());
+    world.submit_batch(batch);
     world.check_verdicts();
-    length
+    length < long_length
 }
 
 fn reload_topology(world: &mut World) {
@@ -39,18 +42,18 @@ fn a_ready_group_has_reported_its_table() {
     let mut world = World::start(1, 1);
     let expected = compute_table_id(&world.cluster.topology, GROUP);
     assert_eq!(world.ledger.list_table_ids()[&GROUP], expected);
-    assert_eq!(run_job(&mut world), SHORT_LENGTH);
+    assert!(run_job(&mut world));
 }
 
 #[test]
 fn a_job_survives_a_restart_of_all_members_without_an_exchange() {
     let mut world = World::start(2, 1);
-    let job = world.build_job();
-    assert_eq!(job.contributions[0].0.len(), SHORT_LENGTH);
+    let batch = world.build_batch(1);
+    assert!(world.cluster.table_ids.contains_key(&GROUP));
     world.filter = Box::new(|_, _, message| !matches!(message, Message::Seeds(_)));
     (0..5).for_each(|member| world.boot_worker(get_member(member)));
     world.run_for(to_duration(1000));
-    world.submit_job(job);
+    world.submit_batch(batch);
     world.check_verdicts();
 }
 
@@ -58,7 +61,7 @@ fn a_job_survives_a_restart_of_all_members_without_an_exchange() {
 fn a_job_keeps_its_attempts_and_no_member_is_ready_without_the_table() {
     for wiped_count in [3, 4] {
         let mut world = World::start(5, 1);
-        let job = world.build_job();
+        let batch = world.build_batch(1);
         world.filter = Box::new(|_, _, message| !matches!(message, Message::Seeds(_)));
         let wiped_members = Vec::from_iter((0..wiped_count).map(get_member));
         for &member in &wiped_members {
@@ -66,7 +69,7 @@ fn a_job_keeps_its_attempts_and_no_member_is_ready_without_the_table() {
             world.boot_worker(member);
         }
         world.run_for(to_duration(1000));
-        world.submit_job(job);
+        world.submit_batch(batch);
         world.run_for(to_duration(1500));
         assert!(world.ledger.results.is_empty());
         let count_ready = |world: &World| {
@@ -118,7 +121,7 @@ fn a_member_without_its_files_serves_jobs_while_another_is_dead() {
     world.boot_worker(wiped_member);
     world.run_for(to_duration(5000));
     assert!(world.get_node(wiped_member).seed_file.is_some());
-    assert_eq!(run_job(&mut world), 2 * SHORT_LENGTH);
+    assert!(run_job(&mut world));
 }
 
 #[test]
@@ -130,7 +133,7 @@ fn positions_carry_their_seeds_while_a_lost_table_cannot_be_replaced() {
         world.boot_worker(member);
     }
     world.run_for(to_duration(5000));
-    assert_eq!(run_job(&mut world), LONG_LENGTH + SHORT_LENGTH);
+    assert!(!run_job(&mut world));
 }
 
 #[test]
@@ -138,24 +141,24 @@ fn positions_carry_their_seeds_from_a_key_change_until_all_members_have_been_up(
     let mut world = World::start(4, 1);
     let dead_member = world.get_follower(2);
     world.kill_worker(dead_member);
-    let earlier_job = world.build_job();
+    let earlier_batch = world.build_batch(1);
     let [bank_secret, worker_secret] = [(); 2].map(|()| RootSecret::generate(&mut world.rng));
     let topology = &mut world.cluster.topology;
     topology.banks.get_mut(&BankId(7)).unwrap().verifying_key = bank_secret.derive_verifying_key();
     topology.groups.get_mut(&GROUP).unwrap().members[usize::from(dead_member.member)].sealing_key =
         worker_secret.derive_sealing_key();
     (world.cluster.secrets).insert(NodeId::Worker(dead_member), worker_secret);
-    let job_before_reload = world.build_job();
+    let batch_before_reload = world.build_batch(1);
     reload_topology(&mut world);
-    world.submit_job(earlier_job);
-    world.submit_job(job_before_reload);
+    world.submit_batch(earlier_batch);
+    world.submit_batch(batch_before_reload);
     world.check_verdicts();
     assert!(world.ledger.list_table_ids().is_empty());
-    assert_eq!(run_job(&mut world), LONG_LENGTH);
+    assert!(!run_job(&mut world));
 
     world.boot_worker(dead_member);
     world.run_for(to_duration(1000));
-    assert_eq!(run_job(&mut world), SHORT_LENGTH);
+    assert!(run_job(&mut world));
 }
 
 #[test]

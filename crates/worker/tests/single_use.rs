@@ -1,226 +1,253 @@
 //! A member's own guards against using a triple or a nonce twice, driven by scripted peers.
+#![allow(clippy::unwrap_used)]
 
 mod support;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use bulwark_mpc::field::{self, Fp};
-use bulwark_signing::{KeyManager, SigningSession};
+use bulwark_messages::ledger_api::GroupRequest;
+use bulwark_mpc::{
+    circuit::OpeningKind,
+    field::{self, Fp},
+};
 use bulwark_types::{
-    ids::{FencingToken, GroupId, WorkerId},
-    job::Lease,
-    receipt::build_signing_input,
+    batch::{BatchLease, CommittedLease},
+    ids::{GroupId, WorkerId},
 };
 use bulwark_worker::{
-    MemberSet, Message,
-    message::{Abstention, Answer, PeerShares, Plan, PlanId},
+    MemberSet, Message, Worker,
+    message::{Abstention, BatchMessage, BatchPlan, LeaseId, PeerRounds, PlanId, RowAnswer},
 };
-use support::{World, get_member, to_duration};
+use support::{World, get_member, get_rounds, to_duration};
 
-type Record = Rc<RefCell<Vec<(WorkerId, WorkerId, Message)>>>;
+type Record = Rc<RefCell<Vec<(WorkerId, Message)>>>;
 
-/// A lease whose first plan has run up to the signature shares, which were lost.
+/// A lease of two rows whose first plan has run up to the signature shares, which were lost.
 struct Fixture {
     world: World,
-    lease: Arc<Lease>,
-    plan: Plan,
-    /// The plan's members. The first does not coordinate.
-    active_members: Vec<u8>,
+    lease: Arc<BatchLease>,
+    /// The plan's members.
+    active_members: [u8; 3],
     /// A member outside the plan, which does not coordinate.
     newcomer: u8,
-    history: Vec<(WorkerId, WorkerId, Message)>,
+    history: Vec<(WorkerId, Message)>,
     record: Record,
 }
 
 fn record_messages(world: &mut World) -> Record {
     let record = Record::default();
     let messages = record.clone();
-    world.filter = Box::new(move |sender, recipient, message| {
-        (messages.borrow_mut()).push((sender, recipient, message.clone()));
-        !matches!(message, Message::Answer(..))
+    world.filter = Box::new(move |sender, _, message| {
+        if let Message::Batch(..) = message {
+            messages.borrow_mut().push((sender, message.clone()));
+        }
+        !matches!(message, Message::Batch(_, BatchMessage::Answer(_)))
     });
+    world.request_filter = Box::new(|_, request| !matches!(request, GroupRequest::SubmitShares(_)));
     record
 }
 
+fn build_second_plan(members: [u8; 3]) -> BatchPlan {
+    BatchPlan {
+        id: PlanId {
+            term: 1,
+            sequence: 0,
+        },
+        members: MemberSet::from_iter(members),
+        is_rejection: false,
+    }
+}
+
+fn build_plan_message(lease: &Arc<BatchLease>, plan: BatchPlan) -> Message {
+    let committed = CommittedLease {
+        lease: lease.clone(),
+        admitted_rows: lease.rows,
+    };
+    Message::Batch(LeaseId::new(lease), BatchMessage::Plan(committed, plan))
+}
+
 impl Fixture {
-    fn new(uses_seed_tables: bool) -> Self {
+    fn new() -> Self {
         let mut world = World::start(1, 2);
-        world.uses_seed_tables = uses_seed_tables;
+        world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
         let record = record_messages(&mut world);
-        let job = world.build_job();
-        world.submit_job(job);
+        let batch = world.build_batch(2);
+        world.submit_batch(batch);
         world.run_for(to_duration(30));
-        let history = record.take();
-        let (lease, plan) = (history.iter())
-            .find_map(|entry| match &entry.2 {
-                Message::Start(lease, plan) => Some((lease.clone(), *plan)),
-                _ => None,
-            })
-            .expect("the lease has started");
-        let coordinator = world.get_coordinator().member;
-        let mut active_members = Vec::from_iter(plan.members.iter());
-        active_members.sort_by_key(|&member| member == coordinator);
-        let newcomer = (MemberSet::ALL - plan.members)
-            .iter()
-            .find(|&member| member != coordinator);
         Self {
-            world,
-            lease,
-            plan,
-            active_members,
-            newcomer: newcomer.expect("two members are outside the plan"),
-            history,
+            lease: world.get_newest_lease(),
+            active_members: [1, 2, 3].map(|offset| world.get_follower(offset).member),
+            newcomer: world.get_follower(4).member,
+            history: record.take(),
             record,
+            world,
         }
     }
 
     /// Returns what `recipient` sends about leases in response to `message`.
     fn send_from(&mut self, sender: WorkerId, recipient: u8, message: Message) -> Vec<Message> {
         self.record.take();
-        self.world
-            .call_worker(get_member(recipient), |worker, now| {
-                worker.handle_message(now, sender, message)
-            });
-        (self.record.take().into_iter().map(|entry| entry.2))
-            .filter(|message| matches!(message, Message::Shares(..) | Message::Answer(..)))
-            .collect()
+        let recipient = get_member(recipient);
+        (self.world).call_worker(recipient, |worker, now| {
+            worker.handle_message(now, sender, message)
+        });
+        // Nonces and signatures follow in the next slice.
+        self.world.call_worker(recipient, Worker::handle_timeout);
+        Vec::from_iter(self.record.take().into_iter().map(|entry| entry.1))
     }
 
-    fn send_start(&mut self, recipient: u8, lease: Arc<Lease>, plan: Plan) -> Vec<Message> {
+    fn send_plan(
+        &mut self,
+        recipient: u8,
+        lease: Arc<BatchLease>,
+        plan: BatchPlan,
+    ) -> Vec<Message> {
         self.send_from(
             self.world.get_coordinator(),
             recipient,
-            Message::Start(lease, plan),
+            build_plan_message(&lease, plan),
         )
     }
 
-    fn send_shares(&mut self, sender: u8, recipient: u8, shares: PeerShares) -> Vec<Message> {
-        self.send_from(
-            get_member(sender),
-            recipient,
-            Message::Shares(self.lease.token, shares),
-        )
-    }
-
-    fn build_second_plan(&self, members: [u8; 3]) -> Plan {
-        Plan {
-            id: PlanId {
-                sequence: 1,
-                ..self.plan.id
+    /// Sends a plan of the active members for `lease`, and then its inputs.
+    fn send_lease(&mut self, recipient: u8, lease: BatchLease) -> Vec<Message> {
+        let id = LeaseId::new(&lease);
+        let inputs = Vec::from_iter(
+            (lease.inputs.iter()).map(|input| self.world.agent_inputs[&input.digest].clone()),
+        );
+        let mut members = self.active_members;
+        members[0] = recipient;
+        let mut messages = self.send_plan(recipient, lease.into(), build_second_plan(members));
+        let message = Message::Batch(
+            id,
+            BatchMessage::Inputs {
+                inputs,
+                absent_digests: Vec::new(),
             },
-            members: members.into_iter().collect(),
-            ..self.plan
-        }
+        );
+        messages.extend(self.send_from(self.world.get_coordinator(), recipient, message));
+        messages
+    }
+
+    fn send_rounds(&mut self, sender: u8, recipient: u8, rounds: PeerRounds) -> Vec<Message> {
+        let message = Message::Batch(LeaseId::new(&self.lease), BatchMessage::Rounds(rounds));
+        self.send_from(get_member(sender), recipient, message)
     }
 
     /// Returns the first message of `member` in the first plan for which `predicate` holds.
-    fn find_shares(&self, member: u8, predicate: impl Fn(&PeerShares) -> bool) -> PeerShares {
+    fn find_rounds(&self, member: u8, predicate: impl Fn(&PeerRounds) -> bool) -> PeerRounds {
         let messages = self.history.iter().filter(|entry| entry.0.member == member);
-        (messages
-            .filter_map(|entry| get_shares(&entry.2))
-            .find(|shares| predicate(shares)))
-        .expect("the member has sent such shares")
-        .clone()
+        let mut rounds = messages.filter_map(|entry| get_rounds(&entry.1));
+        rounds.find(|rounds| predicate(rounds)).unwrap().clone()
     }
-}
 
-fn get_shares(message: &Message) -> Option<&PeerShares> {
-    match message {
-        Message::Shares(_, shares) => Some(shares),
-        _ => None,
+    /// Returns the lease with another sealing of one bank's positions, as its second agent would send it.
+    fn build_lease_with_other_input(&mut self) -> BatchLease {
+        let checks = Vec::from_iter(self.world.jobs.iter().map(|job| job.check.clone()));
+        let input = self.world.seal_batch(&checks, 0).inputs.remove(1);
+        (self.world.agent_inputs).insert(input.get_digest(), input.get_input().clone());
+        let mut lease = (*self.lease).clone();
+        lease.inputs[1].digest = input.get_digest();
+        lease
     }
 }
 
 /// Returns the number of rounds up to the last one of which `messages` have shares.
-fn count_rounds(messages: &[Message]) -> usize {
-    (messages.iter().filter_map(get_shares))
-        .map(|shares| usize::from(shares.first_round) + shares.rounds.len())
-        .fold(0, usize::max)
+fn count_rounds(messages: &[Message]) -> u8 {
+    (messages.iter().filter_map(get_rounds))
+        .flat_map(|message| &message.rounds.rounds)
+        .fold(0, |count, entry| count.max(entry.round + 1))
 }
 
-fn is_abstention(messages: &[Message], expected: Abstention) -> bool {
-    matches!(messages, [Message::Answer(_, Answer::Abstention(reason))] if *reason == expected)
+fn list_answers(messages: &[Message]) -> Vec<&RowAnswer> {
+    Vec::from_iter(messages.iter().filter_map(|message| match message {
+        Message::Batch(_, BatchMessage::Answer(answer)) => Some(answer),
+        _ => None,
+    }))
+}
+
+#[track_caller]
+fn assert_no_blocks(messages: &[Message]) {
+    assert_eq!(count_rounds(messages), 0);
+    assert!(
+        matches!(list_answers(messages)[..], [RowAnswer::Abstained(rows, Abstention::NoBlocks)] if rows.len() == 2)
+    );
 }
 
 #[test]
 fn blocks_are_bound_to_one_token() {
-    let mut fixture = Fixture::new(true);
-    let block_count = fixture.lease.job.block_count;
+    let mut fixture = Fixture::new();
+    let block_count = fixture.lease.blocks.end - fixture.lease.blocks.start;
     let mut start_lease = |offset: u64| {
         let mut lease = (*fixture.lease).clone();
-        lease.token = FencingToken(lease.token.0 + 1 + offset);
+        lease.token.0 += 1 + offset;
         lease.blocks.start += offset;
         lease.blocks.end += offset;
-        fixture.send_start(fixture.active_members[0], Arc::new(lease), fixture.plan)
+        fixture.send_lease(fixture.active_members[0], lease)
     };
-    assert!(is_abstention(&start_lease(0), Abstention::NoBlocks));
-    assert!(is_abstention(
-        &start_lease(block_count - 1),
-        Abstention::NoBlocks
-    ));
+    assert_no_blocks(&start_lease(0));
+    assert_no_blocks(&start_lease(block_count - 1));
     assert_eq!(count_rounds(&start_lease(block_count)), 1);
 }
 
 #[test]
+fn blocks_are_bound_to_one_set_of_inputs() {
+    let mut fixture = Fixture::new();
+    let lease = fixture.build_lease_with_other_input();
+    assert_no_blocks(&fixture.send_lease(fixture.active_members[0], lease));
+}
+
+#[test]
 fn blocks_of_an_ended_lease_are_not_bound_again() {
-    let mut fixture = Fixture::new(true);
+    let mut fixture = Fixture::new();
     fixture.world.filter = Box::new(|_, _, _| true);
     fixture.world.assert_no_double_work(150);
     fixture.record = record_messages(&mut fixture.world);
     for member in [fixture.active_members[0], fixture.newcomer] {
-        let messages = fixture.send_start(member, fixture.lease.clone(), fixture.plan);
-        assert!(is_abstention(&messages, Abstention::NoBlocks));
+        assert_no_blocks(&fixture.send_lease(member, (*fixture.lease).clone()));
     }
 }
 
 /// The world asserts that no member's shares of a round ever change.
 #[test]
 fn other_shares_of_an_opened_round_change_nothing() {
-    let mut fixture = Fixture::new(true);
-    let [member, first_peer, second_peer] = fixture.active_members[..] else {
-        panic!("a plan has three members")
-    };
-    let mut shares = fixture.find_shares(first_peer, |shares| shares.first_round == 0);
-    let mut values = field::decode_elements(&shares.rounds[0]).expect("the shares are canonical");
+    let mut fixture = Fixture::new();
+    let [member, first_peer, second_peer] = fixture.active_members;
+    let mut message = fixture.find_rounds(first_peer, |message| !message.rounds.rounds.is_empty());
+    let shares = &mut message.rounds.rounds[0].shares;
+    let mut values = field::decode_elements(shares).unwrap();
     values[0] += Fp::ONE;
-    shares.rounds[0] = field::encode_elements(&values);
+    *shares = field::encode_elements(&values);
     for peer in [first_peer, second_peer, fixture.newcomer] {
-        assert!(fixture.send_shares(peer, member, shares.clone()).is_empty());
+        assert!(
+            fixture
+                .send_rounds(peer, member, message.clone())
+                .is_empty()
+        );
     }
-    let plan = fixture.build_second_plan([member, first_peer, fixture.newcomer]);
+    let plan = build_second_plan([member, first_peer, fixture.newcomer]);
     assert_eq!(
-        count_rounds(&fixture.send_start(member, fixture.lease.clone(), plan)),
-        7
+        count_rounds(&fixture.send_plan(member, fixture.lease.clone(), plan)),
+        fixture.world.observer.find_round(OpeningKind::Outputs) + 1
     );
 }
 
 #[test]
-fn only_shares_under_the_accepted_polynomial_open_a_round() {
+fn only_shares_of_the_same_lease_digest_open_a_round() {
     for is_altered in [false, true] {
-        let mut fixture = Fixture::new(false);
-        let (member, peers) = (
-            fixture.newcomer,
-            [0, 1].map(|index| fixture.active_members[index]),
-        );
-        let plan = fixture.build_second_plan([member, peers[0], peers[1]]);
-        let mut messages = fixture.send_start(member, fixture.lease.clone(), plan);
-        assert_eq!((messages.len(), count_rounds(&messages)), (2, 0));
-        for peer in peers {
-            let mut shares = fixture.find_shares(peer, |shares| !shares.commitments.is_empty());
-            let share = shares
-                .consistency_share
-                .as_mut()
-                .expect("the positions have records");
-            *share += Fp::new(is_altered.into());
-            (shares.polynomial, shares.rounds) = (None, Vec::new());
-            messages = fixture.send_shares(peer, member, shares);
+        let mut fixture = Fixture::new();
+        let mut lease = (*fixture.lease).clone();
+        if is_altered {
+            // As from a deposed leader: the same token, with other inputs and blocks.
+            lease = fixture.build_lease_with_other_input();
+            let blocks = &mut lease.blocks;
+            (blocks.start, blocks.end) = (blocks.end, 2 * blocks.end - blocks.start);
         }
+        let mut messages = fixture.send_lease(fixture.newcomer, lease);
         assert_eq!(count_rounds(&messages), 1);
-
-        // These repeat the true consistency shares, whose polynomial passes through the member's share too.
-        for peer in peers {
-            let shares = fixture.find_shares(peer, |shares| !shares.rounds.is_empty());
-            messages.extend(fixture.send_shares(peer, member, shares));
+        for peer in fixture.active_members {
+            let rounds = fixture.find_rounds(peer, |message| !message.rounds.rounds.is_empty());
+            messages.extend(fixture.send_rounds(peer, fixture.newcomer, rounds));
         }
         assert_eq!(count_rounds(&messages) > 1, !is_altered);
     }
@@ -228,115 +255,110 @@ fn only_shares_under_the_accepted_polynomial_open_a_round() {
 
 #[test]
 fn nonces_sign_once() {
-    let mut fixture = Fixture::new(true);
-    let [member, first_peer, second_peer] = fixture.active_members[..] else {
-        panic!("a plan has three members")
-    };
-    let [own_shares, first_shares, second_shares] = [member, first_peer, second_peer]
-        .map(|member| fixture.find_shares(member, |shares| !shares.commitments.is_empty()));
-    let rejection = Plan {
-        is_rejection: true,
-        ..fixture.plan
-    };
-    for plan in [fixture.plan, rejection] {
+    let mut fixture = Fixture::new();
+    let [member, first_peer, second_peer] = fixture.active_members;
+    let [own_rounds, first_rounds, second_rounds] = (fixture.active_members)
+        .map(|member| fixture.find_rounds(member, |rounds| !rounds.commitments.is_empty()));
+    let plan = build_second_plan(fixture.active_members);
+    for is_rejection in [false, true] {
+        let plan = BatchPlan {
+            id: PlanId::FIRST,
+            is_rejection,
+            ..plan
+        };
         assert!(
             fixture
-                .send_start(member, fixture.lease.clone(), plan)
+                .send_plan(member, fixture.lease.clone(), plan)
                 .is_empty()
         );
     }
     assert!(
         fixture
-            .send_shares(first_peer, member, second_shares.clone())
+            .send_rounds(first_peer, member, second_rounds.clone())
             .is_empty()
     );
 
-    let plan = fixture.build_second_plan([member, first_peer, second_peer]);
-    let mut messages = fixture.send_start(member, fixture.lease.clone(), plan);
-    for (peer, mut shares) in [(first_peer, first_shares), (second_peer, second_shares)] {
-        shares.commitments[0].0 = plan.id;
-        messages = fixture.send_shares(peer, member, shares);
+    let mut messages = fixture.send_plan(member, fixture.lease.clone(), plan);
+    let (_, commitment) = (messages.iter().filter_map(get_rounds))
+        .flat_map(|rounds| &rounds.commitments)
+        .find(|entry| entry.0 == plan.id)
+        .unwrap();
+    let first_points = &own_rounds.commitments[0].1.points;
+    assert!(
+        commitment
+            .points
+            .iter()
+            .all(|points| !first_points.contains(points))
+    );
+    for (peer, mut rounds) in [(first_peer, first_rounds), (second_peer, second_rounds)] {
+        rounds.commitments[0].0 = plan.id;
+        messages = fixture.send_rounds(peer, member, rounds);
     }
-    let [Message::Answer(_, Answer::Signature(signature))] = messages[..] else {
-        panic!("the member signs for the second plan")
-    };
-    assert_ne!(own_shares.commitments[0].1, signature.commitment);
+    assert!(
+        matches!(list_answers(&messages)[..], [RowAnswer::Signed(shares)] if shares.len() == 2)
+    );
 }
 
 #[test]
 fn outcome_is_signed_only_for_the_lease_that_was_evaluated() {
-    let mut fixture = Fixture::new(true);
-    let other_lease = Arc::new(Lease {
-        job: fixture.world.build_job().into(),
-        ..(*fixture.lease).clone()
-    });
-    fixture.world.jobs.pop();
-    let plan = Plan {
-        id: PlanId {
-            sequence: 1,
-            ..fixture.plan.id
-        },
-        ..fixture.plan
-    };
-    for member in fixture.active_members.clone() {
-        let message = Message::Start(other_lease.clone(), plan);
-        fixture
-            .world
-            .call_worker(get_member(member), |worker, now| {
-                worker.handle_message(now, get_member(fixture.newcomer), message)
-            });
-    }
-    fixture.world.run_for(to_duration(10));
-    let signatures = fixture
-        .record
-        .take()
-        .into_iter()
-        .filter_map(|entry| match entry.2 {
-            Message::Answer(_, Answer::Signature(signature)) if signature.plan == plan.id => {
-                Some((entry.0.member, signature))
+    for keeps_id in [false, true] {
+        let mut fixture = Fixture::new();
+        let mut other_lease = fixture.lease.clone();
+        Arc::make_mut(&mut other_lease).header = fixture.world.build_batch(2).lease.header;
+        let mut count_signers = |lease: &Arc<BatchLease>| {
+            let mut message = build_plan_message(lease, build_second_plan(fixture.active_members));
+            if keeps_id && let Message::Batch(id, _) = &mut message {
+                *id = LeaseId::new(&fixture.lease);
             }
-            _ => None,
-        });
-    let signatures = BTreeMap::from_iter(signatures);
-    let outcome = signatures[&fixture.active_members[0]].outcome;
-    let commitments = Vec::from_iter(
-        signatures
-            .iter()
-            .map(|(&member, entry)| (member, entry.commitment)),
-    );
-    let shares = Vec::from_iter(
-        signatures
-            .iter()
-            .map(|(&member, entry)| (member, entry.share)),
-    );
-    let mut keys = KeyManager::new(0);
-    let key_file = fixture.world.get_node(get_member(0)).key_file.clone();
-    keys.load_key_file(&key_file.expect("the member has a key"))
-        .expect("the file is intact");
-    keys.handle_registered_key(fixture.world.ledger.get_record(GroupId(0)).key.as_ref());
-    let key = keys.get_key_share().expect("the key is registered");
-    let is_signed = |lease: &Lease| {
-        let message = build_signing_input(&lease.job.header, lease.group, lease.attempt, &outcome);
-        SigningSession::new(key, message.as_bytes(), &commitments, None)
-            .is_ok_and(|session| session.aggregate(key, &shares).is_ok())
-    };
-    assert!(is_signed(&fixture.lease) && !is_signed(&other_lease));
+            for member in fixture.active_members {
+                fixture
+                    .world
+                    .call_worker(get_member(member), |worker, now| {
+                        worker.handle_message(now, get_member(fixture.newcomer), message.clone())
+                    });
+            }
+            fixture.world.run_for(to_duration(10));
+            (fixture.record.take().iter())
+                .filter(|entry| {
+                    matches!(
+                        entry.1,
+                        Message::Batch(_, BatchMessage::Answer(RowAnswer::Signed(_)))
+                    )
+                })
+                .map(|entry| entry.0.member)
+                .collect::<MemberSet>()
+                .len()
+        };
+        assert_eq!(count_signers(&other_lease), 0);
+        assert_eq!(count_signers(&fixture.lease), 3);
+    }
 }
 
 #[test]
-fn worker_of_another_group_gets_no_shares() {
-    let mut fixture = Fixture::new(true);
-    let (member, peer) = (fixture.active_members[0], fixture.active_members[1]);
-    let plan = fixture.build_second_plan([member, peer, fixture.newcomer]);
+fn worker_of_another_group_gets_no_shares_or_inputs() {
+    let mut fixture = Fixture::new();
+    let [member, peer, _] = fixture.active_members;
     let stranger = WorkerId {
         group: GroupId(1),
         member: 0,
     };
-    let message = Message::Start(fixture.lease.clone(), plan);
-    assert!(fixture.send_from(stranger, member, message).is_empty());
-    assert!(
-        !fixture
-            .send_start(member, fixture.lease.clone(), plan)
-            .is_empty()
-    );
+    let fetch = BatchMessage::FetchInputs(fixture.lease.inputs.clone());
+    for message in [
+        build_plan_message(
+            &fixture.lease,
+            build_second_plan([member, peer, fixture.newcomer]),
+        ),
+        Message::Batch(LeaseId::new(&fixture.lease), fetch),
+    ] {
+        assert!(
+            fixture
+                .send_from(stranger, member, message.clone())
+                .is_empty()
+        );
+        assert!(
+            !fixture
+                .send_from(get_member(peer), member, message)
+                .is_empty()
+        );
+    }
 }

@@ -19,8 +19,7 @@ fn no_member_is_ready_before_the_pool_is_full_and_on_offer() {
     world.filter = Box::new(|_, _, message| !message.is_bulk());
     world.job_timeout_ms = 10_000;
     for _ in 0..120 {
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job();
     }
     world.assert_no_double_work(200);
 }

@@ -98,8 +98,21 @@ impl TestCluster {
         first_block: u64,
         rng: &mut impl CryptoRng,
     ) -> (BatchLease, Vec<HashedInput>) {
-        const VALID_BATCH: &str = "the batch has the cluster's group";
         let header = self.build_batch_header(group, policy, checks);
+        self.seal_header(header, checks, epoch, first_block, rng)
+    }
+
+    /// Like [`Self::seal_batch`], for a `header` of `checks` that the caller has changed.
+    pub fn seal_header(
+        &mut self,
+        header: BatchHeader,
+        checks: &[TestCheck],
+        epoch: EpochId,
+        first_block: u64,
+        rng: &mut impl CryptoRng,
+    ) -> (BatchLease, Vec<HashedInput>) {
+        const VALID_BATCH: &str = "the batch has the cluster's group";
+        let (group, block_count) = (header.group, header.policies[0].block_count);
         let (topology, table_id) = (&self.topology, self.table_ids.get(&group).copied());
         let all_rows = RowSet::from_count(checks.len());
         let (mut references, mut inputs, mut facts) = (Vec::new(), Vec::new(), BTreeMap::new());
@@ -159,7 +172,7 @@ impl TestCluster {
             blocks: BlockRange {
                 epoch,
                 start: first_block,
-                end: first_block + checks.len() as u64 * policy.count_blocks(),
+                end: first_block + checks.len() as u64 * block_count,
             },
             challenge: Digest(rng.random()),
             admission_revision: topology.revision,

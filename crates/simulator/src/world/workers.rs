@@ -322,6 +322,7 @@ impl World {
                     call_ledger(client, call, request).in_current_span(),
                 );
             }
+            Output::FetchInput { .. } => {}
             Output::StoreKey(file) => host.key_files.lock().push(file),
             Output::StoreRegisteredKey(key) => *host.registered_key.lock() = Some(key),
             Output::StoreSeedTables(file) => *host.seed_file.lock() = Some(file),

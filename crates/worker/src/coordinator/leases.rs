@@ -9,10 +9,7 @@ use bulwark_types::{
     job::{BlockRange, Lease, SignedResult},
 };
 
-use super::{
-    lease_run::{LeaseRun, ROUND_TRIPS_PER_PLAN},
-    planner::Planner,
-};
+use super::{lease_run::LeaseRun, plan_schedule::ROUND_TRIPS_PER_PLAN, planner::Planner};
 use crate::{LedgerCall, WorkerConfig, context::Context, liveness::Liveness, message::Answer};
 
 /// The most reports whose acknowledgement of one conclusion is remembered.
@@ -55,7 +52,8 @@ impl Leases {
             State::Running(run) => Some(run.get_active_members()).filter(|set| !set.is_empty()),
             State::Concluded(..) => None,
         });
-        let mut planner = Planner::new(context, liveness, active_sets);
+        let mut planner = Planner::new(context, liveness);
+        active_sets.for_each(|members| planner.add_lease(members));
         for (token, (_, state)) in &mut self.states {
             if let State::Running(run) = state
                 && let Err(reason) = run.update_plan(context, &mut planner)

@@ -1,5 +1,7 @@
 //! The coordinator of one term: it polls leases, plans their evaluation and reports to the ledger.
 
+mod batch_leases;
+mod batch_run;
 mod committee;
 mod epoch;
 mod guests;
@@ -8,8 +10,11 @@ mod lease_run;
 mod leases;
 mod ledger_probes;
 mod pacer;
+mod plan_schedule;
 mod planner;
 mod polls;
+mod row_releases;
+mod row_signatures;
 mod slow_members;
 mod stock;
 
@@ -20,25 +25,28 @@ use bulwark_messages::ledger_api::{
 };
 use bulwark_signing::KeyShare;
 use bulwark_types::{
+    batch::{CommittedLease, RowSet},
     ids::{Digest, EpochId, FencingToken, WorkerId},
-    job::{BlockRange, InputLocation, Job},
+    job::{BlockRange, InputLocation, Job, Lease},
 };
 
 pub(crate) use self::ledger_probes::build_probe_read;
 use self::{
+    batch_leases::BatchLeases,
     committee::Committee,
     inputs::Fetches,
     leases::{Leases, count_lease_slots},
     ledger_probes::LedgerProbes,
+    planner::Planner,
     polls::{Polls, count_extra_polls},
     slow_members::SlowMembers,
     stock::Stock,
 };
 use crate::{
-    LedgerCall,
+    LedgerCall, MemberSet,
     context::Context,
     liveness::Liveness,
-    message::{Answer, GuestStatus, MemberState, Retention},
+    message::{Answer, GuestStatus, LeaseId, LiveTokens, MemberState, Retention, RowAnswer},
 };
 
 /// The interval of reading the group's record, which shows leases that ended before they were polled.
@@ -48,6 +56,8 @@ const FAILOVER_ROUND_TRIP_COUNT: u32 = 4;
 
 pub(crate) struct Coordinator {
     term: u64,
+    batches: BatchLeases,
+    batch_polls: Polls<CommittedLease>,
     leases: Leases,
     fetches: Fetches,
     /// The highest token that a poll has returned.
@@ -57,7 +67,7 @@ pub(crate) struct Coordinator {
     /// Polled leases that the newest group record lacks. The record can precede their grant, so one
     /// renewal shows whether they have ended.
     unlisted_tokens: Vec<FencingToken>,
-    polls: Polls,
+    polls: Polls<Lease<InputLocation>>,
     probes: LedgerProbes,
     /// In monotonic time, since leases expire while this process is starved.
     next_renewal_time: Duration,
@@ -78,12 +88,14 @@ impl Coordinator {
         let now = context.get_now();
         Self {
             term,
+            batches: BatchLeases::default(),
+            batch_polls: Polls::new(),
             leases: Leases::default(),
             fetches: Fetches::default(),
             last_token: FencingToken::default(),
             unpolled_leases: Vec::new(),
             unlisted_tokens: Vec::new(),
-            polls: Polls::default(),
+            polls: Polls::new(),
             probes: LedgerProbes::default(),
             next_renewal_time: Duration::ZERO,
             next_record_time: now + RECORD_INTERVAL,
@@ -157,6 +169,16 @@ impl Coordinator {
         (self.leases).record_answer(context, key, member, token, answer);
     }
 
+    pub(crate) fn handle_row_answer(
+        &mut self,
+        context: &mut Context,
+        member: u8,
+        id: LeaseId,
+        answer: RowAnswer,
+    ) {
+        self.batches.record_answer(context, member, id, answer);
+    }
+
     /// Takes a message of the generator of `epoch` as a sign that its batches are moving.
     pub(crate) fn record_generation(
         &mut self,
@@ -169,6 +191,7 @@ impl Coordinator {
 
     pub(crate) fn handle_record(&mut self, record: GroupRecord) {
         self.stock.record_group(&record);
+        self.batches.record_group(&record);
         let live_tokens = BTreeSet::from_iter(record.live_leases.iter().map(|entry| entry.0));
         self.unlisted_tokens = (self.leases.list_ranges().chain(self.fetches.list_ranges()))
             .map(|entry| entry.0)
@@ -177,6 +200,28 @@ impl Coordinator {
         self.unpolled_leases = record.live_leases;
         self.unpolled_leases
             .retain(|(token, _)| *token > self.last_token);
+    }
+
+    /// Accepts the `polled` leases unless the previous response is missing.
+    pub(crate) fn handle_batch_leases(
+        &mut self,
+        context: &mut Context,
+        call: LedgerCall,
+        polled: PolledLeases<CommittedLease>,
+    ) {
+        if !self.batch_polls.record_response(call) {
+            return;
+        }
+        self.ledger_response_time = context.get_now();
+        for committed in
+            (self.batch_polls).order_leases(call, polled, self.batches.get_last_token())
+        {
+            let (blocks, policies) = (committed.lease.blocks, &committed.lease.header.policies);
+            let block_count = policies.iter().map(|policy| policy.block_count).min();
+            self.stock.record_lease(blocks, block_count.unwrap_or(1));
+            self.committee.pacer.record_lease(context.get_now(), blocks);
+            self.batches.insert_lease(context, self.term, committed);
+        }
     }
 
     /// Accepts the `polled` leases unless the previous response is missing.
@@ -192,7 +237,8 @@ impl Coordinator {
         self.ledger_response_time = context.get_now();
         for lease in self.polls.order_leases(call, polled, self.last_token) {
             self.last_token = lease.token;
-            self.stock.record_lease(lease.blocks);
+            let block_count = lease.blocks.end.saturating_sub(lease.blocks.start);
+            self.stock.record_lease(lease.blocks, block_count);
             (self.committee.pacer).record_lease(context.get_now(), lease.blocks);
             if let Some(lease) = self.fetches.record_lease(context, lease) {
                 self.leases.insert(self.term, lease);
@@ -226,10 +272,12 @@ impl Coordinator {
         context: &Context,
         call: LedgerCall,
         lost_tokens: &[FencingToken],
+        live_rows: &[(FencingToken, RowSet)],
     ) {
         self.ledger_response_time = context.get_now();
         self.is_stocked |= self.stocked_report.is_some_and(|report| call >= report);
         self.probes.record_acknowledgement(call);
+        self.batches.record_live_rows(call, live_rows);
         self.leases.remove_ended(call, lost_tokens);
         self.fetches.remove_lost(lost_tokens);
     }
@@ -238,16 +286,20 @@ impl Coordinator {
         let polled_ranges = self.leases.list_ranges().chain(self.fetches.list_ranges());
         let live_ranges = (polled_ranges.clone())
             .chain(self.unpolled_leases.iter().copied())
-            .map(|entry| entry.1);
+            .map(|entry| entry.1)
+            .chain(self.batches.list_ranges());
         Retention {
             // A floor would drop the blocks of the missing leases, which lie below those of later ones.
-            floors: match self.polls.has_missing_leases() {
+            floors: match self.batch_polls.has_missing_leases() || self.polls.has_missing_leases() {
                 true => Vec::new(),
                 false => self.stock.list_floors(now, live_ranges),
             },
             first_epochs: self.committee.list_first_epochs(),
-            last_token: self.last_token,
-            live_tokens: polled_ranges.map(|entry| entry.0).collect(),
+            batch_tokens: self.batches.list_live_tokens(),
+            tokens: LiveTokens {
+                last_token: self.last_token,
+                tokens: polled_ranges.map(|entry| entry.0).collect(),
+            },
         }
     }
 
@@ -255,12 +307,21 @@ impl Coordinator {
         let signers = liveness
             .get_staying_members()
             .filter(|member| liveness.get_heartbeat(member).state.has_key);
+        self.batches.update_plans(context, liveness);
+        (self.batches.list_lost_epochs()).for_each(|epoch| self.stock.record_lost_lease(epoch));
         self.leases.update_plans(context, liveness);
         (self.leases.list_lost_epochs()).for_each(|epoch| self.stock.record_lost_lease(epoch));
         let round_trip = liveness.get_quorum_round_trip();
         let min_round_trip = liveness.get_min_round_trip();
         self.fetches.check_timeouts(context);
         (self.probes).update_probe(context, liveness, self.fetches.find_oldest_fetch());
+        self.batch_polls.send_polls(
+            context,
+            self.term,
+            self.batches.get_last_token(),
+            count_extra_polls(self.batches.count_leases(), min_round_trip),
+            round_trip,
+        );
         let extra_poll_count = count_extra_polls(self.leases.list_ranges().count(), min_round_trip);
         (self.polls).send_polls(
             context,
@@ -288,20 +349,44 @@ impl Coordinator {
 
         let offer = match signers.is_quorum() {
             true => Offer {
+                member_masks: self.suggest_members(context, liveness, &assessment.ranges),
                 ranges: assessment.ranges,
                 max_lease_count: count_lease_slots(&context.config, min_round_trip)
                     + self.fetches.count_idle_leases(),
-                member_masks: Vec::new(),
             },
             false => Offer::default(),
         };
+        let last_token = self.batches.get_last_token().max(self.last_token);
         let is_stocked = !offer.ranges.is_empty()
-            && (assessment.missing_block_count == 0 || self.last_token > FencingToken::default());
+            && (assessment.missing_block_count == 0 || last_token > FencingToken::default());
         if is_stocked && self.stocked_report.is_none() {
             (self.stocked_report, self.next_renewal_time) =
                 (Some(context.get_next_call()), Duration::ZERO);
         }
         self.send_report(context, liveness, offer);
+    }
+
+    /// Returns the `member_masks` of an offer of `ranges`.
+    fn suggest_members(
+        &self,
+        context: &Context,
+        liveness: &Liveness,
+        ranges: &[BlockRange],
+    ) -> Vec<u8> {
+        // Each seated member gets all blocks of a running epoch, though not at the same instant.
+        let required_ranges =
+            Vec::from_iter(ranges.iter().map(
+                |&range| match self.committee.is_running(range.epoch) {
+                    true => BlockRange {
+                        start: 0,
+                        end: 1,
+                        ..range
+                    },
+                    false => range,
+                },
+            ));
+        let sets = Planner::new(context, liveness).suggest_members(&required_ranges);
+        sets.into_iter().map(MemberSet::to_mask).collect()
     }
 
     /// Returns whether the ledger should learn of `offer` before the next periodic report.
@@ -322,6 +407,7 @@ impl Coordinator {
             .iter()
             .map(|range| range.epoch)
             .eq(new_ranges.iter().map(|range| range.epoch))
+            || offer.member_masks != self.reported_offer.member_masks
             || (old_count < context.config.pool_block_count / 2
                 && count_unleased(new_ranges) > old_count)
     }
@@ -332,6 +418,7 @@ impl Coordinator {
             .clock
             .check_monotonic_interval(&mut self.next_renewal_time, context.config.renewal_interval);
         if !is_periodic
+            && !self.batches.has_unreported_conclusion()
             && !self.leases.has_unreported_conclusion()
             && !self.is_offer_urgent(context, &offer)
         {
@@ -358,7 +445,9 @@ impl Coordinator {
             completions: Vec::new(),
             releases: Vec::new(),
             renewals: Vec::new(),
-            batches: Default::default(),
+            batches: self
+                .batches
+                .build_report(is_periodic, live_members.is_quorum()),
             offer,
             health,
         };

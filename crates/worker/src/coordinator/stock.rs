@@ -59,28 +59,33 @@ impl Assessment {
 pub(super) struct Stock {
     /// The epochs that any member has reported.
     epochs: BTreeMap<EpochId, Epoch>,
+    /// The index after the last block of any lease that a member has heard of. Offers start there.
     leased_ends: BTreeMap<EpochId, u64>,
+    /// Likewise for the leases that the ledger has shown this coordinator. Members hear of a lease before
+    /// that, and floors at `leased_ends` would make its standbys drop its blocks.
+    committed_ends: BTreeMap<EpochId, u64>,
     oldest_epoch: EpochId,
-    /// The size of the smallest lease so far. A shorter remainder of an ended epoch is useless.
-    min_lease_block_count: Option<u64>,
+    /// The size of the smallest job so far. A shorter remainder of an ended epoch is useless.
+    min_job_block_count: Option<u64>,
     pub(super) discarded_block_count: u64,
 }
 
 impl Stock {
     pub(super) fn record_group(&mut self, record: &GroupRecord) {
         for &(epoch, end) in &record.leased_ends {
-            self.raise_leased_end(epoch, end);
+            self.raise_committed_end(epoch, end);
         }
         self.oldest_epoch = self.oldest_epoch.max(record.oldest_epoch);
-        self.leased_ends
-            .retain(|epoch, _| *epoch >= self.oldest_epoch || self.epochs.contains_key(epoch));
+        for ends in [&mut self.leased_ends, &mut self.committed_ends] {
+            ends.retain(|epoch, _| *epoch >= self.oldest_epoch || self.epochs.contains_key(epoch));
+        }
     }
 
-    pub(super) fn record_lease(&mut self, range: BlockRange) {
-        self.raise_leased_end(range.epoch, range.end);
-        let block_count = range.end.saturating_sub(range.start);
-        self.min_lease_block_count = Some(
-            self.min_lease_block_count
+    /// Takes a polled lease of `range`, whose smallest job needs `block_count` blocks.
+    pub(super) fn record_lease(&mut self, range: BlockRange, block_count: u64) {
+        self.raise_committed_end(range.epoch, range.end);
+        self.min_job_block_count = Some(
+            self.min_job_block_count
                 .map_or(block_count, |count| count.min(block_count)),
         );
     }
@@ -88,6 +93,12 @@ impl Stock {
     /// Offers `epoch` after stock with more holders, so that a job's next lease does not fail in the same way.
     pub(super) fn record_lost_lease(&mut self, epoch: EpochId) {
         (self.epochs.entry(epoch)).and_modify(|epoch| epoch.has_lost_lease = true);
+    }
+
+    fn raise_committed_end(&mut self, epoch: EpochId, end: u64) {
+        self.raise_leased_end(epoch, end);
+        let committed_end = self.committed_ends.entry(epoch).or_default();
+        *committed_end = end.max(*committed_end);
     }
 
     fn raise_leased_end(&mut self, epoch: EpochId, end: u64) {
@@ -110,7 +121,7 @@ impl Stock {
             let limit = if is_dropped {
                 u64::MAX
             } else {
-                self.get_leased_end(id)
+                self.committed_ends.get(&id).copied().unwrap_or(0)
             };
             (
                 id,
@@ -183,7 +194,7 @@ impl Stock {
             let is_replaced = remainder.holders.len() < safe_count && safe_total >= pool_size;
             let is_excess = kept_total >= 2 * pool_size || kept_count >= MAX_OFFER_RANGE_COUNT - 1;
             let is_useless =
-                remainder.confirmed_block_count < self.min_lease_block_count.unwrap_or(1);
+                remainder.confirmed_block_count < self.min_job_block_count.unwrap_or(1);
             let is_obsolete = remainder.range.epoch < self.oldest_epoch;
             if !is_current(remainder) {
                 if members.is_quorum() && (is_replaced || is_excess || is_useless || is_obsolete) {

@@ -4,14 +4,13 @@
 //! blocks are bound once, one polynomial is accepted, each round is opened once, and nonces sign once.
 
 mod evaluation;
-mod seeds;
 mod session;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_mpc::{Evaluator, circuit::Circuit};
 use bulwark_programs::loan;
-use bulwark_sealing::{InputShares, UnsealError, Unsealer};
+use bulwark_sealing::{InputShares, SeedTables, Unsealer};
 use bulwark_signing::KeyShare;
 use bulwark_types::{
     MAX_CONTRIBUTOR_COUNT,
@@ -19,17 +18,15 @@ use bulwark_types::{
     job::Lease,
     policy::PolicySet,
     record::ClusterRecord,
-    topology::Topology,
 };
 
-pub(crate) use self::seeds::Seeds;
 pub(crate) use self::session::send_answer;
 use self::{evaluation::Evaluation, session::Session};
 use crate::{
     block_store::BlockStore,
     context::Context,
     member_set::MemberSet,
-    message::{Abstention, PeerShares, Plan, Retention},
+    message::{Abstention, LiveTokens, PeerShares, Plan},
 };
 
 /// The session with the lowest token is dropped beyond this count.
@@ -39,7 +36,6 @@ const SESSION_LIFETIME: Duration = Duration::from_secs(65);
 
 pub(crate) struct Participant {
     unsealer: Unsealer,
-    pub(crate) seeds: Seeds,
     policies: Arc<PolicySet>,
     /// By policy digest and contributor count.
     circuits: BTreeMap<(Digest, usize), Arc<Circuit>>,
@@ -48,18 +44,13 @@ pub(crate) struct Participant {
 }
 
 impl Participant {
-    pub(crate) fn new(unsealer: Unsealer, seeds: Seeds, policies: Arc<PolicySet>) -> Self {
+    pub(crate) fn new(unsealer: Unsealer, policies: Arc<PolicySet>) -> Self {
         Self {
             unsealer,
-            seeds,
             policies,
             circuits: BTreeMap::new(),
             sessions: BTreeMap::new(),
         }
-    }
-
-    pub(crate) fn replace_topology(&mut self, next: &Topology) {
-        self.seeds.exchange.set_topology(next);
     }
 
     pub(crate) fn set_record(&mut self, record: &ClusterRecord) {
@@ -76,9 +67,9 @@ impl Participant {
     }
 
     /// Drops the inputs and blocks of the leases that have ended.
-    pub(crate) fn drop_sessions(&mut self, context: &Context, retention: &Retention) {
+    pub(crate) fn drop_sessions(&mut self, context: &Context, tokens: &LiveTokens) {
         (self.sessions)
-            .retain(|token, entry| retention.is_live(*token) && entry.1 > context.get_now());
+            .retain(|token, entry| tokens.is_live(*token) && entry.1 > context.get_now());
     }
 
     fn get_session(&mut self, context: &Context, token: FencingToken) -> &mut Session {
@@ -95,6 +86,7 @@ impl Participant {
         &mut self,
         context: &mut Context,
         store: &mut BlockStore,
+        tables: &SeedTables,
         key: Option<&KeyShare>,
         live_members: MemberSet,
         coordinator: u8,
@@ -113,7 +105,7 @@ impl Participant {
                 !rejecting_members.is_empty() && !(live_members - rejecting_members).is_quorum();
             let own_reason = match session.is_contradicted() {
                 true => Some(Abstention::InvalidInput),
-                false => self.unseal_inputs(context, &lease).err(),
+                false => self.unseal_inputs(context, tables, &lease).err(),
             };
             // A peer that does not know a retired key takes its MACs for wrong ones.
             let has_cause = own_reason.is_some_and(Abstention::is_finding)
@@ -127,7 +119,8 @@ impl Participant {
                 };
             }
         } else if session.evaluation.is_none() {
-            let evaluation = self.start_evaluation(context, store, &lease, plan.recovery_id)?;
+            let evaluation =
+                self.start_evaluation(context, store, tables, &lease, plan.recovery_id)?;
             self.get_session(context, token).evaluation = Some(evaluation);
         }
         let session = self.get_session(context, token);
@@ -157,11 +150,12 @@ impl Participant {
         &mut self,
         context: &Context,
         store: &mut BlockStore,
+        tables: &SeedTables,
         lease: &Lease,
         recovery_id: u64,
     ) -> Result<Evaluation, Abstention> {
         let circuit = self.get_circuit(lease).ok_or(Abstention::Unsupported)?;
-        let mut inputs = self.unseal_inputs(context, lease)?;
+        let mut inputs = self.unseal_inputs(context, tables, lease)?;
         let blocks = store
             .bind_range(lease.blocks, recovery_id)
             .ok_or(Abstention::NoBlocks)?;
@@ -179,24 +173,20 @@ impl Participant {
     fn unseal_inputs(
         &mut self,
         context: &Context,
+        tables: &SeedTables,
         lease: &Lease,
     ) -> Result<InputShares, Abstention> {
         self.unsealer
             .unseal_leased_job(
                 &context.topology,
-                self.seeds.exchange.get_tables(),
+                tables,
                 &lease.job,
                 lease.attempt,
                 lease.admission_revision,
             )
             .map_err(|error| {
                 tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");
-                match error {
-                    UnsealError::Invalid(_) => Abstention::InvalidInput,
-                    UnsealError::Unreadable(_) => Abstention::Unreadable,
-                    UnsealError::MissingKey(_) => Abstention::Unsupported,
-                    UnsealError::MissingTable(_) => Abstention::MissingTable,
-                }
+                error.into()
             })
     }
 

@@ -16,6 +16,7 @@ pub(super) fn record_status(status: &WorkerStatus) {
     gauge!("bulwark_worker_utilization").set(status.utilization);
     gauge!("bulwark_worker_guest_seats").set(status.guest_seat_count as f64);
     gauge!("bulwark_worker_sessions").set(status.session_count as f64);
+    gauge!("bulwark_worker_unleased_input_bytes").set(status.unleased_input_byte_count as f64);
     let counters = &status.counters;
     counter!("bulwark_worker_suspicions_total").absolute(counters.suspicion_count);
     counter!("bulwark_worker_terms_total").absolute(counters.term_count);
@@ -28,4 +29,5 @@ pub(super) fn record_status(status: &WorkerStatus) {
     counter!("bulwark_worker_completed_leases_total").absolute(counters.completed_lease_count);
     counter!("bulwark_worker_released_leases_total").absolute(counters.released_lease_count);
     counter!("bulwark_worker_repeated_plans_total").absolute(counters.repeated_plan_count);
+    counter!("bulwark_worker_input_fetches_total").absolute(counters.input_fetch_count);
 }

@@ -2,7 +2,9 @@
 
 #![allow(dead_code, clippy::unwrap_used)]
 
+pub mod checks;
 pub mod ledger;
+pub mod observer;
 pub mod scheduler;
 
 use std::{
@@ -12,28 +14,33 @@ use std::{
     time::Duration,
 };
 
-use bulwark_messages::ledger_api::GroupKey;
-use bulwark_mpc::{field::Fp, shamir::Polynomial};
+use bulwark_messages::{
+    batch_api::MemberMessage,
+    ledger_api::{GroupKey, GroupRequest},
+};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_types::{
-    ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
-    job::{Job, JobHeader, Outcome},
+    batch::{BatchInput, BatchLease},
+    ids::{Digest, GroupId, NodeId, WorkerId},
     policy::{Policy, PolicyFile, PolicySet},
     time::Timestamp,
 };
-use bulwark_worker::{Message, Now, Worker, WorkerConfig, WorkerSetup, WorkerStatus};
-use bytes::Bytes;
+use bulwark_worker::{
+    LedgerCall, MemberSet, Message, Now, Worker, WorkerConfig, WorkerSetup, WorkerStatus,
+    message::{BatchMessage, PeerRounds},
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zeroize::Zeroizing;
 
 use self::{
+    checks::Job,
     ledger::Ledger,
+    observer::Observer,
     scheduler::{CostModel, Event, Input, Usage},
 };
 
-const WALL_ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
-const CONTRIBUTOR_COUNT: u16 = 5;
+pub const WALL_ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
 
 pub const fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -47,10 +54,22 @@ pub const fn get_member(member: u8) -> WorkerId {
     }
 }
 
+pub fn get_rounds(message: &Message) -> Option<&PeerRounds> {
+    match message {
+        Message::Batch(_, BatchMessage::Rounds(rounds)) => Some(rounds),
+        _ => None,
+    }
+}
+
 /// Returns whether `message` has a member's shares of `round`.
 pub fn has_round(message: &Message, round: u8) -> bool {
-    matches!(message, Message::Shares(_, shares)
-        if (shares.first_round..shares.first_round + shares.rounds.len() as u8).contains(&round))
+    get_rounds(message).is_some_and(|message| {
+        message
+            .rounds
+            .rounds
+            .iter()
+            .any(|entry| entry.round == round)
+    })
 }
 
 #[derive(Default)]
@@ -62,10 +81,10 @@ pub struct Node {
     pub pause_end_time: Duration,
     pub wall_offset_ms: u64,
     pub is_cut_off_from_ledger: bool,
-    /// Whether its fetches of inputs are lost.
-    pub is_cut_off_from_holders: bool,
     /// Added to each of its ledger requests.
     pub ledger_delay: Duration,
+    /// Added to each of its messages to workers.
+    pub send_delay: Duration,
     pub usage: Usage,
     /// The fraction by which its writes and bytes cost more than the model says.
     pub extra_cost: f64,
@@ -78,6 +97,11 @@ pub struct Node {
 /// Returns whether a message from the first worker to the second is delivered.
 pub type Filter = Box<dyn FnMut(WorkerId, WorkerId, &Message) -> bool>;
 
+/// Returns whether a message of an agent or the leader is delivered.
+pub type MemberFilter = Box<dyn FnMut(NodeId, WorkerId, &MemberMessage) -> bool>;
+/// Returns whether a worker's request reaches the ledger.
+pub type RequestFilter = Box<dyn FnMut(WorkerId, &GroupRequest) -> bool>;
+
 pub struct World {
     pub now: Duration,
     pub rng: ChaCha8Rng,
@@ -85,8 +109,19 @@ pub struct World {
     pub policy: Policy,
     pub config: WorkerConfig,
     pub nodes: BTreeMap<WorkerId, Node>,
-    pub ledger: Ledger,
+    pub ledger: Ledger<LedgerCall>,
     pub filter: Filter,
+    pub member_filter: MemberFilter,
+    pub request_filter: RequestFilter,
+    /// The inputs that the ledger can fetch from agents.
+    pub agent_inputs: BTreeMap<Digest, BatchInput>,
+    /// Whether those fetches get no response.
+    pub are_agents_silent: bool,
+    pub fetch_count: u64,
+    /// Whether a job whose lease has lapsed or was released gets another.
+    pub collects_again: bool,
+    /// The rows in each batch of [`Self::run_load`].
+    pub load_row_count: usize,
     pub delay: RangeInclusive<Duration>,
     /// By sender and recipient, the transmission time of a preprocessing message, and when the link is idle again.
     pub congested_links: BTreeMap<(WorkerId, WorkerId), (Duration, Duration)>,
@@ -94,13 +129,10 @@ pub struct World {
     /// Whether banks use the reported tables. Otherwise positions have records.
     pub uses_seed_tables: bool,
     pub cost_model: Option<CostModel>,
-    /// Each job with its submission time and its expected `exposure_ok`.
-    pub jobs: Vec<(JobHeader, Duration, bool)>,
+    pub jobs: Vec<Job>,
+    pub observer: Observer,
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
-    sent_shares: BTreeMap<(WorkerId, FencingToken, u8), Bytes>,
-    /// The consistency polynomial of each lease's shares after round 0.
-    polynomials: BTreeMap<FencingToken, Option<Polynomial>>,
 }
 
 impl World {
@@ -130,10 +162,18 @@ impl World {
             now: Duration::ZERO,
             cluster: TestCluster::new(8, group_count, &mut rng),
             rng,
+            observer: Observer::new(&policy),
             policy,
             config,
             nodes: BTreeMap::new(),
-            ledger: Ledger::new(),
+            ledger: Ledger::new(WALL_ORIGIN),
+            member_filter: Box::new(|_, _, _| true),
+            request_filter: Box::new(|_, _| true),
+            agent_inputs: BTreeMap::new(),
+            are_agents_silent: false,
+            fetch_count: 0,
+            collects_again: true,
+            load_row_count: 1,
             filter: Box::new(|_, _, _| true),
             delay: Duration::from_micros(200)..=Duration::from_micros(900),
             congested_links: BTreeMap::new(),
@@ -143,8 +183,6 @@ impl World {
             jobs: Vec::new(),
             events: BTreeMap::new(),
             event_count: 0,
-            sent_shares: BTreeMap::new(),
-            polynomials: BTreeMap::new(),
         };
         for group in (0..group_count).map(GroupId) {
             (0..5).for_each(|member| world.boot_worker(WorkerId { group, member }));
@@ -183,6 +221,29 @@ impl World {
         get_member((self.get_coordinator().member + offset) % 5)
     }
 
+    /// Returns the members of group 0 that are `offsets` after the coordinator.
+    pub fn get_followers(&self, offsets: [u8; 3]) -> MemberSet {
+        MemberSet::from_iter(offsets.map(|offset| self.get_follower(offset).member))
+    }
+
+    pub fn get_newest_lease(&self) -> Arc<BatchLease> {
+        self.ledger.newest_lease.clone().unwrap()
+    }
+
+    pub fn count_repeated_plans(&self) -> u64 {
+        self.get_status(self.get_coordinator())
+            .counters
+            .repeated_plan_count
+    }
+
+    /// Sets whether no lease reaches the group, by `Start` or by poll. Reports and offers still reach the ledger.
+    pub fn set_lease_loss(&mut self, loses_leases: bool) {
+        self.ledger.lease_filter =
+            Box::new(move |polled| !loses_leases || polled.leases.is_empty());
+        self.member_filter =
+            Box::new(move |sender, _, _| !loses_leases || sender != ledger::LEADER);
+    }
+
     pub fn get_term(&self) -> u64 {
         self.ledger.get_record(GroupId(0)).term
     }
@@ -213,129 +274,5 @@ impl World {
 
     pub fn pause_worker(&mut self, id: WorkerId, duration: Duration) {
         self.get_node(id).pause_end_time = self.now + duration;
-    }
-
-    /// Seals a job whose balance is exactly at the exposure limit, or one cent above it.
-    pub fn build_job(&mut self) -> Job {
-        let deadline = WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + self.job_timeout_ms);
-        let header = self.cluster.build_header(
-            JobId(self.rng.random()),
-            &self.policy,
-            deadline,
-            CONTRIBUTOR_COUNT,
-        );
-        self.cluster.table_ids = self.ledger.list_table_ids();
-        self.cluster.table_ids.retain(|_, _| self.uses_seed_tables);
-        let exposure_ok: bool = self.rng.random();
-        let positions = [
-            [1_000_000, 0, 100],
-            [1_000_000, 0, 100],
-            [1_000_000, 0, 100],
-            [0, 0, 0],
-            [2_000_000 + u64::from(!exposure_ok), 0, 100],
-        ];
-        let job = self
-            .cluster
-            .seal_job(
-                header,
-                &self.policy,
-                [100_000, 1_000_000, 100],
-                &positions,
-                &mut self.rng,
-            )
-            .unwrap();
-        self.jobs.push((job.header.clone(), self.now, exposure_ok));
-        job
-    }
-
-    /// Returns a job whose first position is `value`, with an error in the shares of `wrong_member`.
-    pub fn build_job_with_shares(&mut self, value: Fp, wrong_member: Option<u8>) -> Job {
-        let mut job = self.build_job();
-        let sealer = self
-            .cluster
-            .sealers
-            .get_mut(&BankId(0))
-            .expect("bank 0 exists");
-        let sealed = sealer.seal_position_with_seeds(
-            &self.cluster.topology,
-            &job.header,
-            [value.value(); 3],
-            &mut self.rng,
-            |member, seed| seed.map(|byte| byte ^ u8::from(wrong_member == Some(member as u8))),
-        );
-        job.contributions[0] = sealed.expect("the header is valid");
-        job
-    }
-
-    pub fn submit_job(&mut self, job: Job) {
-        self.ledger.submit_job(self.now, GroupId(0), job);
-    }
-
-    /// Submits 25 jobs per second.
-    pub fn run_load(&mut self, duration: Duration) {
-        for _ in 0..duration.as_millis() / 40 {
-            let job = self.build_job();
-            self.submit_job(job);
-            self.run_for(to_duration(40));
-        }
-    }
-
-    /// Returns the verified outcome of the job `header`.
-    pub fn get_outcome(&self, header: &JobHeader) -> Outcome {
-        let (result, _) = self
-            .ledger
-            .results
-            .get(&header.job_id)
-            .expect("the job has a result");
-        assert!(
-            result.is_valid(
-                header,
-                &self
-                    .ledger
-                    .get_record(GroupId(0))
-                    .key
-                    .as_ref()
-                    .unwrap()
-                    .public_key
-            )
-        );
-        result.outcome
-    }
-
-    /// Lets the jobs finish, checks every verdict and returns the longest latency.
-    pub fn check_verdicts(&mut self) -> Duration {
-        self.run_for(to_duration(1500));
-        let check_job = |(header, time, exposure_ok): &(JobHeader, Duration, bool)| {
-            let Outcome::Succeeded {
-                masked_verdict,
-                mask_commitment,
-            } = self.get_outcome(header)
-            else {
-                panic!("job {} failed", header.job_id);
-            };
-            let (result, end_time) = &self.ledger.results[&header.job_id];
-            let key =
-                self.cluster.secrets[&NodeId::Agent(BankId(0).into())].derive_verdict_key(header);
-            let verdict = key
-                .unmask_verdict(
-                    result.group,
-                    result.attempt,
-                    masked_verdict,
-                    mask_commitment,
-                    Some(true),
-                )
-                .unwrap();
-            assert_eq!((verdict.exposure_ok, verdict.dti_ok), (*exposure_ok, true));
-            *end_time - *time
-        };
-        self.jobs.iter().map(check_job).max().unwrap()
-    }
-
-    /// Asserts that every job is right, took less than `max_latency_ms` and needed one lease.
-    #[track_caller]
-    pub fn assert_no_double_work(&mut self, max_latency_ms: u64) {
-        let latency = self.check_verdicts();
-        assert!(latency < to_duration(max_latency_ms), "latency {latency:?}");
-        assert_eq!(self.ledger.count_leases(), self.jobs.len() as u64);
     }
 }

@@ -3,13 +3,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bulwark_messages::ledger_api::{GroupRequest, GroupResponse};
-use bulwark_types::{ids::WorkerId, wire};
-use bulwark_worker::{LedgerCall, Message, Now, Output, Worker};
+use bulwark_types::{
+    batch::BatchInput,
+    ids::{Digest, NodeId, WorkerId},
+    wire,
+};
+use bulwark_worker::{LedgerCall, Now, Output, Worker};
 use bytes::Bytes;
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Node, World};
+use super::{Node, World, ledger::LEADER};
 
 /// Makes each worker a one-core machine. Its computation takes the CPU time that it really takes.
 #[derive(Clone, Copy)]
@@ -34,6 +38,8 @@ enum Payload {
         bytes: Bytes,
         is_bulk: bool,
     },
+    MemberMessage(NodeId, Bytes),
+    FetchedInput(Digest, Option<BatchInput>),
     /// Carries the caller's boot count, since a connection ends with its process.
     Response(u32, LedgerCall, GroupResponse),
 }
@@ -46,6 +52,7 @@ pub(super) struct Input {
 pub(super) enum Event {
     Input(WorkerId, Input),
     Request(WorkerId, LedgerCall, GroupRequest),
+    Fetch(WorkerId, Digest),
 }
 
 fn read_cpu_time() -> Duration {
@@ -70,6 +77,10 @@ impl Input {
             Payload::Message { sender, bytes, .. } => {
                 worker.handle_message(now, sender, wire::decode(&bytes).unwrap())
             }
+            Payload::MemberMessage(sender, bytes) => {
+                worker.handle_member_message(now, sender, wire::decode(&bytes).unwrap())
+            }
+            Payload::FetchedInput(digest, input) => worker.handle_fetched_input(now, digest, input),
             Payload::Response(_, call, response) => {
                 worker.handle_ledger_response(now, call, response)
             }
@@ -82,6 +93,10 @@ impl World {
         let end_time = self.now + duration;
         while self.now < end_time {
             self.ledger.handle_time(self.now);
+            if self.collects_again {
+                self.collect_saved_jobs();
+            }
+            self.send_member_messages();
             for (id, call, response) in std::mem::take(&mut self.ledger.responses) {
                 let bytes = wire::encode(&response);
                 let response = wire::decode(&bytes).unwrap();
@@ -116,6 +131,22 @@ impl World {
         }
     }
 
+    fn send_member_messages(&mut self) {
+        for (sender, recipient, message) in std::mem::take(&mut self.ledger.member_messages) {
+            if (self.member_filter)(sender, recipient, &message) {
+                let bytes = wire::encode(&message);
+                let cost = self.compute_cost(true, bytes.len());
+                let payload = Payload::MemberMessage(sender, bytes);
+                let event = Event::Input(recipient, Input { payload, cost });
+                match sender {
+                    LEADER => self.schedule_event(self.now, event),
+                    // An input precedes its vote, and so its lease.
+                    _ => self.insert_event(self.now + *self.delay.start(), event),
+                }
+            }
+        }
+    }
+
     fn compute_cost(&self, is_new_write: bool, byte_count: usize) -> Duration {
         self.cost_model.map_or(Duration::ZERO, |model| {
             model.write_cost * u32::from(is_new_write)
@@ -124,16 +155,30 @@ impl World {
     }
 
     fn schedule_event(&mut self, departure_time: Duration, event: Event) {
-        self.event_count += 1;
         let time = departure_time + self.rng.random_range(self.delay.clone());
+        self.insert_event(time, event);
+    }
+
+    fn insert_event(&mut self, time: Duration, event: Event) {
+        self.event_count += 1;
         self.events.insert((time, self.event_count), event);
     }
 
     fn deliver_event(&mut self, event: Event) {
         match event {
-            Event::Request(id, ..) if self.nodes[&id].is_cut_off_from_ledger => {}
-            Event::Request(id, _, GroupRequest::FetchInputs(_))
-                if self.nodes[&id].is_cut_off_from_holders => {}
+            Event::Request(id, ..) | Event::Fetch(id, _)
+                if self.nodes[&id].is_cut_off_from_ledger => {}
+            Event::Request(id, _, request) if !(self.request_filter)(id, &request) => {}
+            Event::Fetch(id, digest) => {
+                self.fetch_count += 1;
+                if !self.are_agents_silent {
+                    let payload =
+                        Payload::FetchedInput(digest, self.agent_inputs.get(&digest).cloned());
+                    let (cost, time) =
+                        (self.compute_cost(true, 0), self.now + *self.delay.end() * 2);
+                    self.schedule_event(time, Event::Input(id, Input { payload, cost }));
+                }
+            }
             Event::Request(id, call, request) => {
                 self.ledger.handle_request(self.now, id, call, request)
             }
@@ -143,6 +188,7 @@ impl World {
                     _ if node.worker.is_none() => {}
                     Payload::Response(boot_count, ..)
                         if boot_count != node.boot_count || node.is_cut_off_from_ledger => {}
+                    Payload::MemberMessage(LEADER, _) if node.is_cut_off_from_ledger => {}
                     Payload::Message { is_bulk: true, .. } => node.bulk_inputs.push_back(input),
                     _ => node.inputs.push(input),
                 }
@@ -192,7 +238,12 @@ impl World {
         for output in outputs {
             match output {
                 Output::Send(recipient, message) => {
-                    self.check_message(id, recipient, &message);
+                    (self.observer).check_message(
+                        id,
+                        recipient,
+                        &message,
+                        &self.ledger.admitted_rows,
+                    );
                     let bytes = wire::encode(&message);
                     let is_bulk = message.is_bulk();
                     let cost = self.charge_write(
@@ -209,7 +260,8 @@ impl World {
                             },
                             cost,
                         };
-                        let mut departure_time = self.nodes[&id].busy_end_time;
+                        let mut departure_time =
+                            self.nodes[&id].busy_end_time + self.nodes[&id].send_delay;
                         if is_bulk
                             && let Some((duration, idle_time)) =
                                 self.congested_links.get_mut(&(id, recipient))
@@ -227,6 +279,9 @@ impl World {
                         Event::Request(id, call, request),
                     );
                 }
+                Output::FetchInput { digest, .. } => {
+                    self.schedule_event(self.nodes[&id].busy_end_time, Event::Fetch(id, digest))
+                }
                 Output::StoreKey(file) => self.get_node(id).key_file = Some(file),
                 Output::StoreRegisteredKey(key) => self.get_node(id).registered_key = Some(key),
                 Output::StoreSeedTables(file) => self.get_node(id).seed_file = Some(file),
@@ -243,27 +298,5 @@ impl World {
         node.usage.write_count += u64::from(is_new_write);
         node.usage.byte_count += byte_count as u64;
         cost
-    }
-
-    /// Asserts that guests get no inputs or openings, that a member's shares of a round never change,
-    /// and that only one polynomial opens round 0.
-    fn check_message(&mut self, sender: WorkerId, recipient: WorkerId, message: &Message) {
-        assert!(
-            sender.group == recipient.group
-                || matches!(
-                    message,
-                    Message::Generation(_) | Message::GuestRequest { .. } | Message::GuestStatus(_)
-                )
-        );
-        if let Message::Shares(token, message) = message {
-            for (round, shares) in (message.first_round..).zip(&message.rounds) {
-                let entry = self.sent_shares.entry((sender, *token, round));
-                assert!(entry.or_insert(shares.clone()) == shares);
-                if round > 0 {
-                    let polynomial = self.polynomials.entry(*token).or_insert(message.polynomial);
-                    assert_eq!(*polynomial, message.polynomial);
-                }
-            }
-        }
     }
 }

@@ -1,9 +1,11 @@
 //! Messages between workers. Each may be lost, repeated or reordered.
 
+mod batch;
+
 use std::{fmt, sync::Arc};
 
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
-use bulwark_sealing::SeedMessage;
+use bulwark_sealing::{SeedMessage, UnsealError};
 use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
 use bulwark_types::{
     GROUP_SIZE,
@@ -13,6 +15,7 @@ use bulwark_types::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::{BatchMessage, BatchPlan, LeaseId, PeerRounds, RowAnswer};
 use crate::MemberSet;
 
 /// A message from one worker to another.
@@ -51,6 +54,8 @@ pub enum Message {
         /// That of the request.
         id: u64,
     },
+    /// Between members.
+    Batch(LeaseId, BatchMessage),
 }
 
 impl Message {
@@ -143,16 +148,25 @@ pub struct Retention {
     pub floors: Vec<(EpochId, u64)>,
     /// For each slot, the first epoch whose unfinished batches are still needed.
     pub first_epochs: [EpochId; 2],
-    /// Every lease up to this token has ended, except those in `live_tokens`.
-    pub last_token: FencingToken,
-    /// The leases that have not ended.
-    pub live_tokens: Vec<FencingToken>,
+    /// For batch leases.
+    pub batch_tokens: LiveTokens,
+    /// For the leases of single jobs.
+    pub tokens: LiveTokens,
 }
 
-impl Retention {
+/// The leases that may still be live.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct LiveTokens {
+    /// Every lease up to this token has ended, except those in `tokens`.
+    pub last_token: FencingToken,
+    /// The leases that have not ended.
+    pub tokens: Vec<FencingToken>,
+}
+
+impl LiveTokens {
     /// Returns false if the lease `token` is known to have ended.
     pub fn is_live(&self, token: FencingToken) -> bool {
-        token > self.last_token || self.live_tokens.contains(&token)
+        token > self.last_token || self.tokens.contains(&token)
     }
 }
 
@@ -163,6 +177,14 @@ pub struct PlanId {
     pub term: u64,
     /// Counts that coordinator's plans for the lease.
     pub sequence: u32,
+}
+
+impl PlanId {
+    /// The plan of a batch lease that the leader issues. No coordinator has term 0.
+    pub const FIRST: Self = Self {
+        term: 0,
+        sequence: 0,
+    };
 }
 
 /// One try to finish a lease.
@@ -229,7 +251,7 @@ pub struct Signature {
 }
 
 /// Why a member takes no part in a lease.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Abstention {
     /// It lacks the blocks or its key share, as after a restart, or has bound the blocks to another lease.
     NoBlocks,
@@ -244,6 +266,19 @@ pub enum Abstention {
     /// The deadline has passed by its clock, its key share does not match the other signers', or it
     /// sees no cause for the rejection that it is asked to sign.
     CannotSign,
+    /// Neither its peers nor the ledger have returned an input that it lacks.
+    MissingInput,
+}
+
+impl From<UnsealError> for Abstention {
+    fn from(error: UnsealError) -> Self {
+        match error {
+            UnsealError::Invalid(_) => Self::InvalidInput,
+            UnsealError::Unreadable(_) => Self::Unreadable,
+            UnsealError::MissingKey(_) => Self::Unsupported,
+            UnsealError::MissingTable(_) => Self::MissingTable,
+        }
+    }
 }
 
 impl Abstention {

@@ -1,0 +1,14 @@
+//! The fixed durations of batch leases. [`WorkerConfig`](crate::WorkerConfig) has the timeouts.
+
+use std::time::Duration;
+
+/// A member drops an input or a session after this time, whatever others say. It exceeds every job's timeout.
+pub(crate) const MAX_LIFETIME: Duration = Duration::from_secs(65);
+/// The interval of dropping the inputs and sessions whose lifetime has ended.
+pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// What each block in evaluation adds to a plan's timeout: 1 ms for a row of the default policy.
+pub(crate) const EVALUATION_TIME_PER_BLOCK: Duration = Duration::from_micros(3);
+/// A member is distant if its least round trip exceeds twice that of a quorum by this much.
+pub(crate) const DISTANCE_MARGIN: Duration = Duration::from_millis(5);
+
+const _: () = assert!(EXPIRY_INTERVAL.as_millis() * 10 < MAX_LIFETIME.as_millis());
