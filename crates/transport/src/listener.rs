@@ -15,7 +15,7 @@ use crate::{
     link::Link,
     session::Session,
     tcp_state::{MIN_RTO, set_min_rto},
-    tls::{Peer, Stream, move_stream},
+    tls::{Peer, Stream},
 };
 
 /// The unauthenticated connections.
@@ -53,7 +53,7 @@ impl Server {
 
         let route = self.routes.lock().get(&peer.channel).cloned();
         if let Some((runtime, _)) = &route
-            && let Err(error) = move_stream(&mut stream, runtime)
+            && let Err(error) = stream.move_to(runtime)
         {
             return tracing::warn!(%error, "cannot move a connection to its runtime");
         }

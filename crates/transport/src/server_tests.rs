@@ -4,7 +4,7 @@ use bulwark_sealing::testing::TestCluster;
 use bulwark_types::ids::{GroupId, NodeId, ShardId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 
 use crate::{Channel, dialer::Dialer, testing::TestNetwork, tls::ConnectionId};
 
@@ -90,11 +90,11 @@ async fn an_invalid_frame_header_closes_the_connection() {
             .await
             .unwrap();
         stream
+            .writer
             .write_all(&[&length.to_le_bytes()[..], &[kind, 0, 0, 0, 0]].concat())
             .await
             .unwrap();
-        stream.flush().await.unwrap();
-        assert!(stream.read_u8().await.is_err());
+        assert!(stream.reader.read_u8().await.is_err());
         assert!(inbox.try_recv().is_none());
     }
 }

@@ -8,10 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    time::timeout,
-};
+use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
     Channel, Inbox, Network,
@@ -267,14 +264,17 @@ async fn a_session_ends_with_a_failed_stripe_or_too_many_and_takes_none_of_anoth
             .unwrap()
             .0
     };
-    let is_closed =
-        async |mut stream: Stream| timeout(TIMEOUT, stream.read_u8()).await.unwrap().is_err();
+    let is_closed = async |mut stream: Stream| {
+        timeout(TIMEOUT, stream.reader.read_u8())
+            .await
+            .unwrap()
+            .is_err()
+    };
 
     let primary = connect(2, false).await;
     let mut stripe = connect(1, true).await;
     let request = Frame::new(FrameKind::Request, 0, Bytes::new());
-    drop(stripe.write_all(&request.encode_header()).await);
-    drop(stripe.flush().await);
+    drop(stripe.writer.write_all(&request.encode_header()).await);
     assert!(is_closed(stripe).await && inbox.try_recv().is_none());
     drop(connect(2, true).await);
     assert!(is_closed(primary).await);

@@ -14,6 +14,7 @@ use crate::{
     frame::HEADER_LENGTH,
     link::Link,
     session::{Session, pool::Pool},
+    tls::record::{MAX_CONTENT_LENGTH, RECORD_OVERHEAD},
     writer::Writer,
 };
 
@@ -26,8 +27,6 @@ const MAX_WAIT: Duration = Duration::from_millis(15);
 const LARGE_WINDOW_LENGTH: usize = 256 << 10;
 /// A new connection's window. Less than half of it in the queue is not worth a handshake.
 const INITIAL_WINDOW_LENGTH: usize = 14_000;
-const TLS_RECORD_LENGTH: usize = 16 << 10;
-const TLS_RECORD_OVERHEAD: usize = 22;
 
 /// Writes the link's frames until the session fails.
 pub(crate) async fn run_sender(session: &Session, mut pool: Pool) -> io::Result<Infallible> {
@@ -135,7 +134,7 @@ impl Backlog {
         if wire_length < self.get_length().min(state.window_length / 2) {
             return Ok(());
         }
-        let record_overhead = wire_length.div_ceil(TLS_RECORD_LENGTH) * TLS_RECORD_OVERHEAD;
+        let record_overhead = wire_length.div_ceil(MAX_CONTENT_LENGTH) * RECORD_OVERHEAD;
         let mut free_length = wire_length.saturating_sub(record_overhead);
         let mut frames = Vec::new();
         while free_length > FRAGMENT_OVERHEAD
