@@ -3,7 +3,11 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
-use bulwark_types::{ids::Digest, job::Job, wire};
+use bulwark_types::{
+    ids::{AgentId, Digest},
+    job::Job,
+    wire,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +37,12 @@ pub(crate) enum PeerRequest {
     GetInstallation,
     /// Asks how well the replica could serve clients. Answered with `ServiceHealth`.
     GetServiceHealth,
+    /// Asks a follower to pass an encoded `CollectionRequest` on. Answered with `AgentResponse`.
+    CallAgent {
+        agent: AgentId,
+        request: Bytes,
+        timeout_ms: u32,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +57,7 @@ pub(crate) enum PeerResponse {
     Inputs(Option<Box<Job>>),
     Installation(Installation),
     ServiceHealth(ServiceHealth),
+    AgentResponse(Bytes),
 }
 
 /// What a replica needs besides its log to serve as the leader.

@@ -146,10 +146,15 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
             client_runtime,
         );
     }
+    let sequencer_ledger = ledger.clone();
+    clients.spawn_on(
+        async move { match sequencer_ledger.run_sequencer().await {} },
+        client_runtime,
+    );
     let mut requests = JoinSet::new();
     let stop = async {
         let result = tokio::select! {
-            result = ledger.run_maintenance() => result,
+            result = ledger.maintain_replica() => result,
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
             message = wait_for_epoch_end(shard, epoch, context.records.subscribe(), context.topology.clone()) => Err(message),

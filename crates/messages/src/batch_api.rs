@@ -14,7 +14,9 @@ use bulwark_types::{
     ids::{Digest, FencingToken},
     job::JobHeader,
     time::Timestamp,
+    wire,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::contribution_failure::ContributionFailure;
@@ -27,6 +29,14 @@ pub struct BorrowerEnvelope {
     pub borrower: EncryptedBorrower,
     /// For each asked bank, in ascending order.
     pub wrapped_keys: Vec<WrappedKey>,
+}
+
+impl BorrowerEnvelope {
+    /// Returns whether the envelope has the lengths of one for `bank_count` asked banks.
+    pub fn is_well_formed(&self, bank_count: usize) -> bool {
+        self.borrower.0.len() <= EncryptedBorrower::MAX_LENGTH
+            && self.wrapped_keys.len() == bank_count
+    }
 }
 
 /// What a submitter sends the leader.
@@ -75,6 +85,15 @@ pub struct PositionRequest {
     pub may_wait: bool,
     /// For each row.
     pub borrowers: Vec<EncryptedBorrower>,
+}
+
+impl PositionRequest {
+    /// Returns the bytes that, followed by an encoded `Vec<WrappedKey>`, are a [`CollectionRequest::SealPositions`].
+    pub fn encode_prefix(self) -> Bytes {
+        let request = wire::encode(&CollectionRequest::SealPositions(self.into(), Vec::new()));
+        // The last byte is the length of the empty list.
+        request.slice(..request.len() - 1)
+    }
 }
 
 /// Asks a submitter for its applications. It needs neither the book nor the journal.
@@ -127,6 +146,19 @@ pub enum RowFailure {
     UnknownKey(ContributionFailure),
     /// The leader must ask for the row again, with `may_wait`.
     Deferred,
+}
+
+impl RowFailure {
+    /// Returns `None` for a deferred row.
+    pub fn get_cause(&self) -> Option<&ContributionFailure> {
+        match self {
+            Self::Refused(cause)
+            | Self::Unavailable(cause)
+            | Self::UnusableGroup(cause)
+            | Self::UnknownKey(cause) => Some(cause),
+            Self::Deferred => None,
+        }
+    }
 }
 
 /// A message of an agent or a replica to a worker. It may be lost.

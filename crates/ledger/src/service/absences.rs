@@ -9,6 +9,7 @@ use bulwark_messages::{
     heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat},
     ledger_api::BankResponse,
 };
+use bulwark_sequencer::AgentStatus;
 use bulwark_types::{
     ids::{AgentId, BankId},
     job::JobManifest,
@@ -125,6 +126,18 @@ impl BankProbes {
     /// Returns whether `agent` is too late for a job with the default timeout.
     pub(super) fn is_down(&mut self, agent: AgentId, now: Instant) -> bool {
         self.get_delay_ms(agent, now) >= convert_to_ms(MIN_DOWN_DELAY)
+    }
+
+    pub(super) fn get_status(&mut self, agent: AgentId, now: Instant) -> AgentStatus {
+        let delay_ms = self.get_delay_ms(agent, now);
+        AgentStatus {
+            delay_ms: if delay_ms >= MIN_OUTAGE_DELAY_MS {
+                delay_ms
+            } else {
+                0
+            },
+            is_saturated: self.get_probe(agent).is_saturated,
+        }
     }
 
     /// Returns the delay of each of `agents` that has one of at least [`MIN_OUTAGE_DELAY_MS`].

@@ -37,11 +37,7 @@ impl Ledger {
                 self.submit_confirmed_job(bank, &job, route_revision, stored_mask, &statements)
                     .await?
             }
-            BankRequest::SubmitCheck(_) => {
-                return Err(RequestError::Rejected(
-                    "this replica forms no batches".into(),
-                ));
-            }
+            BankRequest::SubmitCheck(submission) => self.submit_check(agent, submission).await?,
             BankRequest::Heartbeat(heartbeat) => {
                 BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat).await?)
             }

@@ -14,6 +14,15 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 impl Ledger {
     /// Runs until the replica stops, and returns the failure that stopped it, if any.
     pub async fn run_maintenance(&self) -> Result<(), String> {
+        tokio::select! {
+            biased;
+            result = self.maintain_replica() => result,
+            never = self.run_sequencer() => match never {},
+        }
+    }
+
+    /// Like [`Self::run_maintenance`], for an owner that runs the sequencer on another thread.
+    pub(crate) async fn maintain_replica(&self) -> Result<(), String> {
         let result = self.run_periodic_tasks().await;
         if result.is_err() {
             self.inputs.free_space_after_failure(&*self.clock).await;

@@ -3,7 +3,6 @@
 mod absences;
 mod agent_calls;
 mod bank;
-#[allow(dead_code, reason = "only the sequencer calls it")]
 mod batch_leases;
 mod books;
 mod callback_leases;
@@ -25,10 +24,10 @@ mod policies;
 mod record;
 mod results;
 mod retention;
+mod sequencer;
 mod settings;
 mod sibling_registers;
 mod submit;
-#[allow(dead_code, reason = "only the sequencer calls it")]
 mod supplies;
 mod validation;
 mod witness;
@@ -138,6 +137,7 @@ pub struct Ledger {
     installed_revisions: parking_lot::Mutex<record::InstalledRevisions>,
     key_reports: parking_lot::Mutex<worker_keys::KeyReports>,
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
+    check_queue: sequencer::CheckQueue,
     callback_leases: callback_leases::CallbackLeases,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
     /// The secret from which the challenges of batch leases derive.
@@ -238,6 +238,7 @@ impl Ledger {
             installed_revisions: Default::default(),
             key_reports: Default::default(),
             bank_probes: absences::BankProbes::create_shared(),
+            check_queue: Default::default(),
             callback_leases: Default::default(),
             lease_assigner: Default::default(),
             challenge_seed,
@@ -383,6 +384,11 @@ impl Ledger {
                 Ok(PeerRequest::FetchInputs(digest)) => {
                     PeerResponse::Inputs(ledger.inputs.read_job(digest).await.map(Box::new))
                 }
+                Ok(PeerRequest::CallAgent {
+                    agent,
+                    request,
+                    timeout_ms,
+                }) => ledger.relay_call(agent, request, timeout_ms).await,
                 Err(error) => PeerResponse::Failed(error.to_string()),
             };
             wire::encode(&response)

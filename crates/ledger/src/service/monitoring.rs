@@ -81,13 +81,13 @@ impl Observations {
 
 /// Makes each counter exist before its first event, which a rate would otherwise miss.
 fn register_counters() {
+    bulwark_sequencer::register_metrics();
     for name in [
         "bulwark_ledger_expired_leases_total",
         "bulwark_ledger_input_fetches_total",
         "bulwark_ledger_invalid_signatures_total",
         "bulwark_ledger_rejected_requests_total",
         "bulwark_ledger_unconfirmed_absences_total",
-        "bulwark_ledger_outdated_books_total",
     ] {
         counter!(name).increment(0);
     }

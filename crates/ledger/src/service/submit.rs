@@ -7,22 +7,18 @@ use bulwark_messages::ledger_api::{BankResponse, JobRecord, JobState};
 use bulwark_types::{
     INPUT_COPY_COUNT,
     ids::BankId,
-    job::{InputLocation, JobHeader, JobManifest},
-    record::MemberRole,
-    time::Timestamp,
+    job::{InputLocation, JobManifest},
 };
-use futures::future::try_join_all;
 
 use super::{
     ClusterView, Ledger, RequestError,
-    history::Lookup,
-    validation::{check_header, check_inputs, check_ownership, require},
+    validation::{check_manifest, check_ownership, require},
 };
 use crate::{
     admission::{AdmissionRequest, Refusal},
     command::{BookCheck, Command, CommandResult, Submission},
     machine::Shared,
-    state::{JobKey, LoggedJob},
+    state::LoggedJob,
 };
 
 /// A submission is proposed again only if the log delayed it by thousands of terminal jobs.
@@ -94,18 +90,6 @@ impl Ledger {
         Err(RequestError::OutcomeUnknown)
     }
 
-    /// Returns a sequence number below which no entry has a key of `header`, or `None` if a job has one.
-    async fn find_checked_sequence(&self, header: &JobHeader) -> Result<Option<u64>, RequestError> {
-        let lookups = try_join_all(JobKey::list_keys(header).map(|key| self.look_up_job(key)));
-        Ok(lookups
-            .await?
-            .into_iter()
-            .try_fold(u64::MAX, |sequence, lookup| match lookup {
-                Lookup::Absent { checked_sequence } => Some(sequence.min(checked_sequence)),
-                _ => None,
-            }))
-    }
-
     /// Returns `Job`, `MissingCopies` or a refusal, or `None` if the job has to be looked up.
     async fn propose_job(
         &self,
@@ -116,23 +100,9 @@ impl Ledger {
         checked_sequence: u64,
         logs_book_claims: bool,
     ) -> Result<Option<BankResponse>, RequestError> {
-        let (settings, submitter) = (self.get_settings(), job.header.submitter);
-        let is_member = *self.get_record().get_role(submitter) != MemberRole::Inactive;
-        require!(is_member, "{submitter} is not a member bank");
         let now = self.wait_for_leader_time().await?;
-        check_header(
-            view,
-            &settings,
-            self.shard,
-            &job.header,
-            job.block_count,
-            now,
-        )?;
-        self.check_policy_version(&job.header, now)?;
-        (self.shared.core.lock().state)
-            .check_route(job.header.get_submission_id(), route_revision)
-            .map_err(|error| RequestError::Rejected(error.to_string()))?;
-        check_inputs(job)?;
+        let terms = self.check_new_job(&job.header, route_revision, now)?;
+        check_manifest(view, self.shard, job, terms.block_count)?;
         if !job.header.has_unique_id() {
             // The ID derives from the key alone, so a lost job may have had it.
             let recovery_id = self.shared.core.lock().state.get_recovery_id();
@@ -155,7 +125,7 @@ impl Ledger {
             header: &job.header,
             block_count: job.block_count,
             byte_count: logged_job.byte_count,
-            cutoff: (job.header.deadline).subtract_ms(settings.clock_skew_bound_ms),
+            cutoff: terms.cutoff,
         };
         let guard = match self.admit_job(request).await? {
             Ok(guard) => guard,
@@ -187,7 +157,7 @@ impl Ledger {
             }
         };
         self.announce_job(&logged_job);
-        let fee_cents = settings.fee_cents;
+        let fee_cents = self.get_settings().fee_cents;
         let command = Command::Submit(Submission {
             job: logged_job.into(),
             fee_cents,
@@ -205,7 +175,9 @@ impl Ledger {
                     fee_cents,
                     state: JobState::Queued,
                 };
-                self.confirm_admission(record, request.cutoff).await
+                self.confirm_admission(record, request.cutoff)
+                    .await
+                    .map(Some)
             }
             CommandResult::PastCutoff => Ok(Some(build_refusal_response(Refusal::Cutoff))),
             _ => Ok(None),
@@ -230,44 +202,5 @@ impl Ledger {
             tokio::time::sleep(wait).await;
             now = self.wait_for_leader_time().await?;
         }
-    }
-
-    /// Returns the response to a job that has just been saved, after which no error may claim that
-    /// the request had no effect.
-    async fn confirm_admission(
-        &self,
-        record: JobRecord,
-        cutoff: Timestamp,
-    ) -> Result<Option<BankResponse>, RequestError> {
-        if (self.replica.get_ledger_time()).is_some_and(|now| Timestamp(now) < cutoff) {
-            return Ok(Some(BankResponse::Job(record)));
-        }
-        match self.read_job(JobKey::from(&record.header), 0).await {
-            Ok(Some(record)) => Ok(Some(BankResponse::Job(record))),
-            Ok(None) | Err(RequestError::NotLeader) => Err(RequestError::OutcomeUnknown),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Returns the response to a submission of `header` if its ID is taken or its key has moved, linearizably.
-    async fn answer_retry(
-        &self,
-        header: &JobHeader,
-        route_revision: u64,
-    ) -> Result<Option<BankResponse>, RequestError> {
-        Ok(
-            match self
-                .locate_submission(JobKey::from_submission(header), route_revision)
-                .await?
-            {
-                BankResponse::NotFound => None,
-                BankResponse::Job(record)
-                    if record.header.request_digest != header.request_digest =>
-                {
-                    Some(BankResponse::Conflict)
-                }
-                response => Some(response),
-            },
-        )
     }
 }

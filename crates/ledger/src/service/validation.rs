@@ -7,12 +7,13 @@ use bulwark_types::{
     GROUP_QUORUM, GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     ids::{BankId, ShardId},
     job::{JobHeader, JobManifest, MAX_SEALED_INPUT_BYTES},
+    record::MemberRole,
     reference::MAX_CIPHERTEXT_BYTES,
     shard_settings::ShardSettings,
     time::Timestamp,
 };
 
-use super::{ClusterView, RequestError};
+use super::{ClusterView, Ledger, RequestError};
 
 const MAX_KEY_PACKAGE_BYTES: usize = 4096;
 
@@ -53,22 +54,44 @@ pub(super) fn check_ownership(
     Ok(())
 }
 
-/// Checks the header of a new job at ledger time `now`.
-pub(super) fn check_header(
+/// What follows from the header of a valid new job.
+#[derive(Clone, Copy)]
+pub(super) struct JobTerms {
+    pub block_count: u64,
+    pub cutoff: Timestamp,
+}
+
+impl Ledger {
+    /// Checks the header of a new job at ledger time `now`.
+    pub(super) fn check_new_job(
+        &self,
+        header: &JobHeader,
+        route_revision: u64,
+        now: Timestamp,
+    ) -> Result<JobTerms, RequestError> {
+        let submitter = header.submitter;
+        let is_member = *self.get_record().get_role(submitter) != MemberRole::Inactive;
+        require!(is_member, "{submitter} is not a member bank");
+        let terms = check_header(&(self.get_view)(), &self.get_settings(), header, now)?;
+        self.check_policy_version(header, now)?;
+        (self.shared.core.lock().state)
+            .check_route(header.get_submission_id(), route_revision)
+            .map_err(|error| RequestError::Rejected(error.to_string()))?;
+        Ok(terms)
+    }
+}
+
+fn check_header(
     view: &ClusterView,
     settings: &ShardSettings,
-    shard: ShardId,
     header: &JobHeader,
-    block_count: u64,
     now: Timestamp,
-) -> Result<(), RequestError> {
+) -> Result<JobTerms, RequestError> {
     let JobHeader {
         contributors,
-        candidates,
         deadline,
         ..
     } = header;
-    let topology = &view.topology;
     let reference_bytes = (header.reference.as_ref()).map_or(0, |sealed| sealed.ciphertext.len());
     require!(
         reference_bytes <= MAX_CIPHERTEXT_BYTES,
@@ -89,25 +112,6 @@ pub(super) fn check_header(
             "contributor {bank} is not a member bank with a book"
         );
     }
-    require!(
-        (1..=MAX_CANDIDATE_COUNT).contains(&candidates.len()),
-        "candidates has {} groups, expected 1 to {MAX_CANDIDATE_COUNT}",
-        candidates.len()
-    );
-    for (index, group) in candidates.iter().enumerate() {
-        require!(
-            !candidates[..index].contains(group),
-            "candidates repeats group {group}"
-        );
-        require!(
-            topology
-                .groups
-                .get(group)
-                .is_some_and(|entry| entry.shard == shard),
-            "candidate {group} is not a group of shard {shard}"
-        );
-    }
-
     let subject = header.get_valid_subject()?;
     if subject.consortium_wide {
         let asked_banks = &header.get_requested_header().contributors;
@@ -130,12 +134,6 @@ pub(super) fn check_header(
             subject.policy, header.policy_digest
         )));
     };
-    let expected_count = policy.count_blocks();
-    require!(
-        block_count == expected_count,
-        "block_count is {block_count}, and policy {:?} needs {expected_count}",
-        policy.name
-    );
     // An agent's estimate of ledger time can be ahead by the skew bound.
     let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end());
     require!(
@@ -145,7 +143,45 @@ pub(super) fn check_header(
                 .add_ms(settings.clock_skew_bound_ms),
         "deadline {deadline} is more than {max_timeout_ms} ms after ledger time {now}"
     );
-    Ok(())
+    Ok(JobTerms {
+        block_count: policy.count_blocks(),
+        cutoff: deadline.subtract_ms(settings.clock_skew_bound_ms),
+    })
+}
+
+/// Checks what a job has besides a valid header, whose policy needs `expected_count` blocks.
+pub(super) fn check_manifest(
+    view: &ClusterView,
+    shard: ShardId,
+    job: &JobManifest,
+    expected_count: u64,
+) -> Result<(), RequestError> {
+    let (topology, candidates, block_count) =
+        (&view.topology, &job.header.candidates, job.block_count);
+    require!(
+        (1..=MAX_CANDIDATE_COUNT).contains(&candidates.len()),
+        "candidates has {} groups, expected 1 to {MAX_CANDIDATE_COUNT}",
+        candidates.len()
+    );
+    for (index, group) in candidates.iter().enumerate() {
+        require!(
+            !candidates[..index].contains(group),
+            "candidates repeats group {group}"
+        );
+        require!(
+            topology
+                .groups
+                .get(group)
+                .is_some_and(|entry| entry.shard == shard),
+            "candidate {group} is not a group of shard {shard}"
+        );
+    }
+    require!(
+        block_count == expected_count,
+        "block_count is {block_count}, and policy {:?} needs {expected_count}",
+        job.header.get_valid_subject()?.policy.name
+    );
+    check_inputs(job)
 }
 
 pub(super) fn check_inputs(job: &JobManifest) -> Result<(), RequestError> {

@@ -32,6 +32,12 @@ impl Ledger {
         }
     }
 
+    /// Returns the newest report of `worker`, unless it is down.
+    pub(super) fn get_worker_keys(&self, worker: WorkerId) -> Option<Arc<WorkerKeys>> {
+        let (keys, time) = self.key_reports.lock().get(&worker)?.clone();
+        (time.elapsed() < REPORT_LIFETIME).then_some(keys)
+    }
+
     /// Returns the running members of groups whose newest report lacks the policy with `digest`.
     pub(super) fn list_workers_without_policy(&self, digest: Digest) -> Vec<NodeId> {
         let topology = (self.get_view)().topology;
@@ -55,16 +61,13 @@ impl Ledger {
         let view = (self.get_view)();
         let default_keys = WorkerKeys::new(PublicKey::default(), &view.topology, &view.policies)
             .select_bank(bank, &settings);
-        let reports = self.key_reports.lock();
         let (mut groups, mut operators) = (BTreeMap::new(), BTreeMap::new());
         for (group, entry) in view.topology.list_shard_groups(self.shard) {
-            let get_keys = |index: usize| match reports.get(&WorkerId {
+            let get_keys = |index: usize| match self.get_worker_keys(WorkerId {
                 group,
                 member: index as u8,
             }) {
-                Some((keys, time)) if time.elapsed() < REPORT_LIFETIME => {
-                    keys.select_bank(bank, &settings)
-                }
+                Some(keys) => keys.select_bank(bank, &settings),
                 _ => MemberKeys {
                     sealing_key: entry.members[index].sealing_key,
                     ..default_keys.clone()

@@ -1,0 +1,293 @@
+//! What all batches know of each agent: whom to ask first, by which path, and how often.
+//!
+//! Invariant: an agent that fails or is silent gets calls at a fixed rate, however many batches wait for it.
+
+use std::collections::BTreeMap;
+
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
+use bulwark_types::{book::BookRecord, ids::BankId, time::Timestamp};
+
+use crate::{
+    timing::{
+        BYPASS_DURATION_MS, HEDGE_LATENCY_FACTOR, LATENCY_SAMPLE_COUNT, MAX_OPEN_CALL_COUNT,
+        MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS, SILENCE_MS,
+    },
+    view::{AgentStatus, BankView},
+};
+
+/// That of a bank which the view lacks.
+const DOWN_STATUS: AgentStatus = AgentStatus {
+    delay_ms: u32::MAX - 1,
+    is_saturated: false,
+};
+
+/// How a call reaches its agent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    /// From the leader.
+    Direct,
+    /// Through a follower. The number, modulo the count of followers, selects it.
+    Relayed(usize),
+}
+
+/// Indexes what is kept for each kind of [`Route`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Path {
+    Direct,
+    Relayed,
+}
+
+#[derive(Default)]
+struct Link {
+    open_call_count: usize,
+    called_at: Timestamp,
+    responded_at: Timestamp,
+    /// The first call after the last response, while any call is open.
+    unanswered_since: Option<Timestamp>,
+    /// The last failure of a call after the last response.
+    failed_at: Option<Timestamp>,
+}
+
+impl Link {
+    fn is_failing(&self, now: Timestamp) -> bool {
+        (self.failed_at).is_some_and(|time| now < time.add_ms(SILENCE_MS))
+    }
+
+    fn is_silent(&self, now: Timestamp) -> bool {
+        (self.unanswered_since).is_some_and(|time| now >= time.add_ms(SILENCE_MS))
+    }
+
+    fn get_next_call_time(&self, now: Timestamp) -> Timestamp {
+        let max_count = match self.is_silent(now) {
+            true => MAX_UNANSWERED_CALL_COUNT,
+            false => MAX_OPEN_CALL_COUNT,
+        };
+        if self.open_call_count >= max_count {
+            self.called_at.add_ms(SILENCE_MS)
+        } else if self.is_failing(now) {
+            self.called_at.add_ms(RETRY_DELAY_MS)
+        } else {
+            now
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Agent {
+    pub status: AgentStatus,
+    links: [Link; 2],
+    /// Of the last relayed call.
+    follower_number: usize,
+    /// Of the last relayed response.
+    proven_route: Option<Route>,
+    /// Of the last response to a call without `may_wait`.
+    latency_ms: u64,
+    /// The arrival and the latency of the last positions.
+    last_contribution: Option<(Timestamp, u64)>,
+    bypassed_until: Timestamp,
+}
+
+impl Agent {
+    fn get_link(&self, path: Path) -> &Link {
+        &self.links[path as usize]
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.status.delay_ms > 0
+    }
+
+    pub fn is_unreachable(&self, now: Timestamp) -> bool {
+        self.get_link(Path::Direct).is_failing(now)
+    }
+
+    /// Returns from when an agent that was asked at `asked_at` is silent, unless it responds to any call.
+    fn get_silence_time(&self, asked_at: Timestamp) -> Timestamp {
+        let link = self.get_link(Path::Direct);
+        let since = asked_at.max(link.responded_at);
+        (link.unanswered_since.map_or(since, |time| time.min(since))).add_ms(SILENCE_MS)
+    }
+
+    pub fn is_unresponsive(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+        self.is_unreachable(now) || now >= self.get_silence_time(asked_at)
+    }
+
+    /// Returns whether the agent's delay is a queue, which less load would shorten. Its heartbeats, whose
+    /// figure is up to two intervals old, pass no such queue.
+    pub fn has_queue(&self, now: Timestamp) -> bool {
+        let explained_ms = u64::from(self.status.delay_ms) * 5 / 4 + 2 * HEARTBEAT_INTERVAL_MS;
+        let age_ms = now.get_ms_since(self.get_link(Path::Direct).responded_at);
+        (self.status.is_saturated && !self.is_late())
+            || (self.latency_ms > explained_ms && age_ms < self.latency_ms)
+    }
+
+    /// Returns how long the agent takes at least. One that has just contributed in less than its
+    /// heartbeats' delay is cut off from the leader alone.
+    pub fn get_known_delay_ms(&self, now: Timestamp) -> u64 {
+        let proven_ms = (self.last_contribution).map_or(u64::MAX, |(time, latency_ms)| {
+            latency_ms.max(now.get_ms_since(time))
+        });
+        proven_ms.min(self.status.delay_ms.into())
+    }
+
+    /// Returns when to ask through a follower too, at the latest at `last_hedge_time`. `None` if that
+    /// would only add to an overload.
+    pub fn get_relay_time(
+        &self,
+        asked_at: Timestamp,
+        last_hedge_time: Timestamp,
+        is_delay_shared: bool,
+        now: Timestamp,
+    ) -> Option<Timestamp> {
+        if self.is_unreachable(now) {
+            Some(now)
+        } else if is_delay_shared || self.has_queue(now) {
+            None
+        } else if self.is_late() {
+            Some(
+                self.get_silence_time(Timestamp::default())
+                    .min(last_hedge_time),
+            )
+        } else {
+            Some(self.get_silence_time(asked_at).min(last_hedge_time))
+        }
+    }
+
+    pub fn get_next_call_time(&self, path: Path, now: Timestamp) -> Timestamp {
+        self.get_link(path).get_next_call_time(now)
+    }
+
+    pub fn has_responded_through(&self, route: Route, since: Timestamp) -> bool {
+        self.proven_route == Some(route) && self.get_link(Path::Relayed).responded_at > since
+    }
+
+    /// A follower is used for as long as it brings responses.
+    pub fn start_call(&mut self, path: Path, now: Timestamp) -> Route {
+        let link = &mut self.links[path as usize];
+        link.open_call_count += 1;
+        link.called_at = now;
+        link.unanswered_since.get_or_insert(now);
+        if path == Path::Direct {
+            return Route::Direct;
+        }
+        if link.failed_at.is_some() || link.is_silent(now) {
+            self.follower_number += 1;
+        }
+        Route::Relayed(self.follower_number)
+    }
+
+    pub fn record_failure(&mut self, path: Path, sent_at: Timestamp, now: Timestamp) {
+        let link = &mut self.links[path as usize];
+        link.open_call_count -= 1;
+        if link.open_call_count == 0 {
+            link.unanswered_since = None;
+        }
+        if link.responded_at <= sent_at {
+            link.failed_at = Some(now);
+        }
+    }
+
+    /// Returns whether calls have been held back until this response.
+    pub fn record_response(
+        &mut self,
+        route: Route,
+        latency_ms: Option<u64>,
+        now: Timestamp,
+    ) -> bool {
+        if let Route::Relayed(number) = route {
+            (self.follower_number, self.proven_route) = (number, Some(route));
+        }
+        self.latency_ms = latency_ms.unwrap_or(self.latency_ms);
+        let link = &mut self.links[route.get_path() as usize];
+        let was_limited = link.get_next_call_time(now) > now;
+        link.open_call_count -= 1;
+        (link.responded_at, link.unanswered_since, link.failed_at) = (now, None, None);
+        was_limited && link.open_call_count + 1 < MAX_OPEN_CALL_COUNT
+    }
+
+    pub fn record_contribution(&mut self, latency_ms: u64, now: Timestamp) {
+        self.last_contribution = Some((now, latency_ms));
+    }
+
+    pub fn set_bypassed(&mut self, is_bypassed: bool, now: Timestamp) {
+        self.bypassed_until = now.add_ms(BYPASS_DURATION_MS * u64::from(is_bypassed));
+    }
+}
+
+impl Route {
+    pub(crate) fn get_path(self) -> Path {
+        match self {
+            Self::Direct => Path::Direct,
+            Self::Relayed(_) => Path::Relayed,
+        }
+    }
+}
+
+pub(crate) struct Bank {
+    /// By index. It never shrinks, since open calls refer to its elements.
+    pub agents: Vec<Agent>,
+    pub book: BookRecord,
+    mean_latency_ms: Option<f64>,
+}
+
+impl Default for Bank {
+    fn default() -> Self {
+        Self {
+            agents: vec![Agent {
+                status: DOWN_STATUS,
+                ..Agent::default()
+            }],
+            book: BookRecord::default(),
+            mean_latency_ms: None,
+        }
+    }
+}
+
+impl Bank {
+    /// Agents are asked in the order of this key, and then of their indexes. So all shards prefer the
+    /// agent that has the newest charges, and a further agent costs no messages while the first one answers.
+    pub fn rank_agent(&self, index: u8, now: Timestamp) -> impl Ord + use<> {
+        let agent = &self.agents[usize::from(index)];
+        (agent.bypassed_until.max(now), agent.is_late())
+    }
+
+    /// Returns how long one agent has before the next one is asked too.
+    pub fn get_hedge_delay_ms(&self) -> u64 {
+        MIN_HEDGE_DELAY_MS + (HEDGE_LATENCY_FACTOR * self.mean_latency_ms.unwrap_or(0.0)) as u64
+    }
+
+    pub fn record_latency(&mut self, latency_ms: u64) {
+        let mean = self.mean_latency_ms.get_or_insert(latency_ms as f64);
+        *mean += (latency_ms as f64 - *mean) / LATENCY_SAMPLE_COUNT;
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Banks {
+    banks: BTreeMap<BankId, Bank>,
+    /// Whether half of the banks are late, which shows a slow leader or a shared bottleneck.
+    pub is_lateness_widespread: bool,
+}
+
+impl Banks {
+    pub fn get_bank(&mut self, bank: BankId) -> &mut Bank {
+        self.banks.entry(bank).or_default()
+    }
+
+    pub fn apply_views(&mut self, views: &BTreeMap<BankId, BankView>) {
+        for agent in self.banks.values_mut().flat_map(|bank| &mut bank.agents) {
+            agent.status = DOWN_STATUS;
+        }
+        let mut late_count = 0;
+        for (&id, view) in views {
+            let bank = self.get_bank(id);
+            bank.book = view.book;
+            let agent_count = bank.agents.len().max(view.agents.len());
+            bank.agents.resize_with(agent_count, Agent::default);
+            for (agent, &status) in bank.agents.iter_mut().zip(&view.agents) {
+                agent.status = status;
+            }
+            late_count += usize::from(bank.agents.iter().all(Agent::is_late));
+        }
+        self.is_lateness_widespread = 2 * late_count >= views.len();
+    }
+}
