@@ -18,14 +18,12 @@ use zeroize::Zeroizing;
 use crate::circuit::{Circuit, CircuitBuilder, Part};
 use crate::field::{Fp, raise_to_mersenne_power};
 use crate::preprocessing::BlockBatch;
-use crate::preprocessing::layout::{
-    FACTOR_COUNT, FACTOR_SCORES, MASK, SCORE_COUNT, SCORE_MASKS, STORED_COLUMN_COUNT,
-    get_factor_column,
-};
+use crate::preprocessing::layout::{FACTOR_COUNT, FACTOR_SCORES, SCORE_COUNT};
 use crate::range_proof::{Corrections, SLOPES, prove_values, query_proof};
 use crate::seeded_sharing::{SEED_COUNT, SHARING_COUNT, Seed, expand_shares, list_seed_indexes};
 use crate::shamir::{Polynomial, get_member_point};
-use crate::testing::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
+use crate::testing::block_masks::{BlockChange, BlockMask, draw_block_change, list_block_masks};
+use crate::testing::rank::{find_unmasked_steps, list_pairs, share_hidden_one};
 use crate::testing::{
     generate_batches, open_round, reconstruct_round, share_inputs, start_evaluators,
 };
@@ -51,15 +49,19 @@ enum Hidden {
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum MaskKind {
-    SignMask,
-    ScoreMask,
-    Blinding,
+    Block(BlockMask),
     Output,
     Slope,
 }
 
 /// Increments of hidden values.
 type Change = Vec<(Hidden, Fp)>;
+
+fn convert_change(change: BlockChange) -> Change {
+    (change.into_iter())
+        .map(|(block, column, increment)| (Hidden::Block { block, column }, increment))
+        .collect()
+}
 
 #[derive(Clone)]
 struct Proof {
@@ -204,41 +206,9 @@ impl Run {
             let changes = SLOPES.map(|index| vec![(Hidden::Sharing { proof, index }, Fp::ONE)]);
             masks.extend(changes.map(|change| (MaskKind::Slope, change)));
         }
-        for block in 0..self.circuit.get_block_count() as usize {
-            let locate = |column| Hidden::Block { block, column };
-            let get_secret = |column: usize| {
-                let shares =
-                    [0, 1, 2].map(|member| (member, self.batches[member].columns[column][block]));
-                Polynomial::interpolate(shares).unwrap().get_secret()
-            };
-            masks.push((MaskKind::SignMask, vec![(locate(MASK), Fp::ONE)]));
-            for (factor, scores) in FACTOR_SCORES.into_iter().enumerate() {
-                let columns = get_factor_column(factor)..get_factor_column(factor + 1);
-                let variables = Vec::from_iter(
-                    scores
-                        .map(|score| SCORE_MASKS + score)
-                        .chain([columns.start]),
-                );
-                for &changed in &variables {
-                    let mut values =
-                        Vec::from_iter(variables.iter().map(|&column| {
-                            get_secret(column) + Fp::new((column == changed).into())
-                        }));
-                    let b = values.pop().unwrap();
-                    let mut change =
-                        Vec::from_iter((0..).zip(columns.clone()).map(|(index, column)| {
-                            let powers =
-                                values[0].pow(index % 3) * values[values.len() - 1].pow(index / 3);
-                            (locate(column), b * powers - get_secret(column))
-                        }));
-                    if changed == columns.start {
-                        masks.push((MaskKind::Blinding, change));
-                    } else {
-                        change.push((locate(changed), Fp::ONE));
-                        masks.push((MaskKind::ScoreMask, change));
-                    }
-                }
-            }
+        let block_masks = list_block_masks(&self.batches, self.circuit.get_block_count() as usize);
+        for (kind, change) in block_masks {
+            masks.push((MaskKind::Block(kind), convert_change(change)));
         }
         masks
     }
@@ -249,49 +219,26 @@ impl Run {
         let hidden_one =
             share_hidden_one(array::from_fn(get_member_point), pair.map(get_member_point));
         let view = self.get_view(&Vec::new(), hidden_one);
-        let get_effect = |change: &Change| -> Vec<Vec<Fp>> {
-            self.get_view(change, hidden_one)
-                .iter()
-                .zip(&view)
-                .map(|(changed, original)| subtract_vectors(changed, original))
-                .collect()
-        };
-        let mut fresh_columns = vec![Vec::new(); view.len()];
-        for (_, change) in self
+        let masks = self
             .list_masks()
-            .iter()
-            .filter(|(kind, _)| Some(*kind) != removed)
-        {
-            let mut steps = get_effect(change).into_iter().enumerate();
-            if let Some((step, column)) =
-                steps.find(|(_, column)| column.iter().any(|entry| *entry != Fp::ZERO))
-            {
-                fresh_columns[step].push(column);
-            }
-        }
+            .into_iter()
+            .filter(|(kind, _)| Some(*kind) != removed);
+        let masked_views =
+            Vec::from_iter(masks.map(|(_, change)| self.get_view(&change, hidden_one)));
 
         // A random direction lies in a span only if, except with probability 2^-61, all do.
-        let mut rng = ChaCha8Rng::seed_from_u64(2);
-        let blocks = 0..self.circuit.get_block_count() as usize;
-        let secrets = blocks
-            .flat_map(|block| {
-                (0..STORED_COLUMN_COUNT).map(move |column| Hidden::Block { block, column })
-            })
-            .chain((0..self.input_shares[0].len()).map(Hidden::Input))
-            .chain((0..self.proofs.len()).flat_map(|proof| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(2);
+        let mut change = convert_change(draw_block_change(
+            self.circuit.get_block_count() as usize,
+            rng,
+        ));
+        let secrets = ((0..self.input_shares[0].len()).map(Hidden::Input)).chain(
+            (0..self.proofs.len()).flat_map(|proof| {
                 (0..SHARING_COUNT).map(move |index| Hidden::Sharing { proof, index })
-            }));
-        let effect = get_effect(
-            &secrets
-                .map(|hidden| (hidden, Fp::random(&mut rng)))
-                .collect(),
+            }),
         );
-        let spans = fresh_columns.into_iter().map(Span::from_iter);
-        spans
-            .enumerate()
-            .filter(|(step, span)| !span.contains(&effect[*step]))
-            .map(|(step, _)| step)
-            .collect()
+        change.extend(secrets.map(|hidden| (hidden, Fp::random(rng))));
+        find_unmasked_steps(&view, &masked_views, &self.get_view(&change, hidden_one))
     }
 }
 
@@ -421,9 +368,18 @@ fn a_factor_that_is_opened_as_zero_is_refused() {
 #[test]
 fn removing_a_mask_leaks_in_the_rounds_that_it_protects() {
     let run = Run::with_every_gate(Fp::new(18_000_000), |_, _| {});
-    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::SignMask)), [0, 3]);
-    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::ScoreMask)), [1, 4, 7]);
-    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Blinding)), [2, 5]);
+    assert_eq!(
+        run.find_leaks([0, 3], Some(MaskKind::Block(BlockMask::Sign))),
+        [0, 3]
+    );
+    assert_eq!(
+        run.find_leaks([0, 3], Some(MaskKind::Block(BlockMask::Score))),
+        [1, 4, 7]
+    );
+    assert_eq!(
+        run.find_leaks([0, 3], Some(MaskKind::Block(BlockMask::Blinding))),
+        [2, 5]
+    );
     assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Output)), [6]);
     assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Slope)), [1]);
 }

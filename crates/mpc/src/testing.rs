@@ -1,10 +1,12 @@
 //! Runs all five parties in one thread, for tests and benchmarks. These functions panic on errors.
 
+pub mod block_masks;
 pub mod rank;
 
 use std::array;
 use std::sync::Arc;
 
+use fearless_simd::Level;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 
@@ -14,12 +16,47 @@ use crate::preprocessing::{BlockBatch, BlockRange, Generator, GeneratorConfig, S
 use crate::range_proof::{self, VALUE_COUNT};
 use crate::seeded_sharing::{SEED_COUNT, Seed, list_seed_indexes};
 use crate::shamir::{self, MEMBER_COUNT, QUORUM_SIZE, get_member_point};
+use crate::simd::LEVEL;
 use crate::{Evaluator, Outcome};
 
 /// The challenge of [`start_evaluators`].
 const CHALLENGE: [u8; 32] = [7; 32];
 /// The input digest of [`start_evaluators`], whose inputs do not depend on the coefficients.
 const INPUT_DIGEST: [u8; 32] = [8; 32];
+
+/// Returns the best level of this processor and every level below it.
+pub(crate) fn list_levels() -> Vec<Level> {
+    let best = Level::new();
+    #[cfg(target_arch = "x86_64")]
+    let lower = [
+        best.as_sse4_2().map(Level::Sse4_2),
+        best.as_avx2().map(Level::Avx2),
+    ];
+    #[cfg(not(target_arch = "x86_64"))]
+    let lower = [None];
+    lower
+        .into_iter()
+        .flatten()
+        .chain([Level::baseline(), best])
+        .collect()
+}
+
+/// Returns the results of `task` under each instruction set of this processor, the best one last.
+pub fn run_at_each_level<T>(mut task: impl FnMut() -> T) -> Vec<T> {
+    let run_task = |level| {
+        LEVEL.set(level);
+        task()
+    };
+    list_levels().into_iter().map(run_task).collect()
+}
+
+/// Makes this thread's field kernels use at most AVX2. Ciphers and hashes choose their instructions themselves.
+pub fn disable_avx512() {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(token) = Level::new().as_avx2() {
+        LEVEL.set(Level::Avx2(token));
+    }
+}
 
 /// The generators of one epoch, linked in memory.
 #[derive(Debug)]

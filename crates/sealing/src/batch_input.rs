@@ -13,6 +13,7 @@
 //! Invariant: the proof's challenges hash the binding and every earlier byte, and nothing of a lease.
 
 use bulwark_mpc::{
+    SecretBuffer,
     batch_proof::{
         self, COEFFICIENTS_LENGTH, EntryShares, MAX_ENTRY_COUNT, ProofCheck, Prover, PublicProof,
         RandomShares, VALUE_COUNT, get_digits_length,
@@ -82,7 +83,7 @@ impl Shape {
     }
 }
 
-fn hash_digits(binding: &Binding, head_digest: &Digest) -> [u8; 32] {
+pub(crate) fn hash_digits(binding: &Binding, head_digest: &Digest) -> [u8; 32] {
     blake3::keyed_hash(&binding.0, &head_digest.0).into()
 }
 
@@ -97,6 +98,14 @@ pub(crate) struct InputWriter<'a> {
 }
 
 impl InputWriter<'_> {
+    pub(crate) fn seal_positions(self, positions: &[Option<[u64; VALUE_COUNT]>]) -> HashedInput {
+        let mut entries = SecretBuffer::new(positions.len());
+        for (entry, position) in entries.iter_mut().zip(positions) {
+            *entry = position.unwrap_or(REFUSED_ENTRY);
+        }
+        self.seal_entries(&entries, |_, _| {})
+    }
+
     /// `append_sections` gets the bytes so far, which have the capacity for the whole input, and the context.
     pub(crate) fn seal_entries(
         self,
@@ -132,7 +141,7 @@ impl InputWriter<'_> {
     }
 }
 
-fn build_tail(
+pub(crate) fn build_tail(
     member_keys: &[ShareKeys],
     digit_hash: &[u8; 32],
     coefficients: &[u8],

@@ -104,17 +104,7 @@ impl BorrowerCipher {
             .secret
             .derive_request_key(header)
             .derive_borrower_salt();
-        let plaintext = build_plaintext(&salt.0, borrower_ids, PADDING_STEP);
-        self.encrypt_plaintext(topology, header, plaintext, rng)
-    }
-
-    pub(crate) fn encrypt_plaintext(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        mut buffer: Vec<u8>,
-        rng: &mut impl CryptoRng,
-    ) -> (EncryptedBorrower, Vec<WrappedKey>) {
+        let mut buffer = build_plaintext(&salt.0, borrower_ids, PADDING_STEP);
         let row_key = Zeroizing::new(rng.random());
         let keystream = derive_keystream(&row_key, buffer.len());
         apply_xor(&mut buffer, &keystream);

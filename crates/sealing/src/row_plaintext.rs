@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 /// Neither byte occurs in UTF-8 text.
 const SEPARATOR_BYTE: u8 = 0xff;
-pub(crate) const PADDING_BYTE: u8 = 0xfe;
+const PADDING_BYTE: u8 = 0xfe;
 
 /// Why an agent cannot read a row's borrower or request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

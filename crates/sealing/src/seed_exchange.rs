@@ -55,7 +55,7 @@ pub struct SeedExchange {
     worker: WorkerId,
     sealing_key: AgreementKey,
     file_key: Zeroizing<[u8; 32]>,
-    tables: SeedTables,
+    pub(crate) tables: SeedTables,
     /// The table of the current topology, which is also in `tables` once it is complete.
     table: SeedTable,
     table_digest: Digest,

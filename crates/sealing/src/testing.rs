@@ -1,13 +1,14 @@
 //! A cluster description with all of its secrets, for tests and simulators.
 
 mod batch;
+mod dishonest;
 mod group;
 
 use std::collections::BTreeMap;
 
 use rand::CryptoRng;
 
-pub use self::{batch::TestCheck, group::TestMember};
+pub use self::{batch::TestCheck, dishonest::SectionChange, group::TestMember};
 use crate::{SealError, Sealer, SeedExchange, VALUE_COUNT};
 use bulwark_types::{
     GROUP_SIZE,

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use fearless_simd::Level;
-
 use super::layout::*;
 use super::{BlockBatch, GeneratorError};
 use crate::field::Fp;
 use crate::shamir::Polynomial;
 use crate::simd::LEVEL;
-use crate::testing::{LocalCommittee, append_proven_values, finish_evaluation, start_evaluators};
+use crate::testing::{
+    LocalCommittee, append_proven_values, finish_evaluation, list_levels, start_evaluators,
+};
 use crate::{Outcome, circuit::CircuitBuilder};
 
 /// Reconstructs every column of `block`, and asserts that all five shares lie on one polynomial.
@@ -125,23 +125,6 @@ fn a_zero_square_fails_the_batch() {
         run_first_level(-(scale * scale).invert().unwrap()),
         Err(GeneratorError::ZeroValue(0))
     );
-}
-
-/// Returns the best level of this processor and every level below it.
-fn list_levels() -> Vec<Level> {
-    let best = Level::new();
-    #[cfg(target_arch = "x86_64")]
-    let lower = [
-        best.as_sse4_2().map(Level::Sse4_2),
-        best.as_avx2().map(Level::Avx2),
-    ];
-    #[cfg(not(target_arch = "x86_64"))]
-    let lower = [None];
-    lower
-        .into_iter()
-        .flatten()
-        .chain([Level::baseline(), best])
-        .collect()
 }
 
 #[test]

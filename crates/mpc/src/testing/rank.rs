@@ -4,6 +4,7 @@
 //! It is independent of a secret exactly if changing the secret moves the view within that span.
 
 use crate::field::Fp;
+use crate::seeded_sharing::{SEED_COUNT, list_seed_indexes};
 
 /// A subspace, as a basis in echelon form with each vector's pivot index.
 #[derive(Default)]
@@ -49,6 +50,30 @@ impl FromIterator<Vec<Fp>> for Span {
         }
         span
     }
+}
+
+/// Returns the steps of `view` at which the change to `secret_view` is not spanned by masks that no earlier
+/// step depends on. Each of `masked_views` is the view after a change of one mask.
+pub fn find_unmasked_steps(
+    view: &[Vec<Fp>],
+    masked_views: &[Vec<Vec<Fp>>],
+    secret_view: &[Vec<Fp>],
+) -> Vec<usize> {
+    let is_unmasked = |&step: &usize| {
+        let fresh_columns = (masked_views.iter())
+            .filter(|other| other[..step] == view[..step])
+            .map(|other| subtract_vectors(&other[step], &view[step]));
+        !Span::from_iter(fresh_columns).contains(&subtract_vectors(&secret_view[step], &view[step]))
+    };
+    (0..view.len()).filter(is_unmasked).collect()
+}
+
+/// Returns the index of the only seed that the members of `pair` lack.
+pub fn find_hidden_seed(pair: [usize; 2]) -> usize {
+    let known_indexes = pair.map(list_seed_indexes).concat();
+    (0..SEED_COUNT)
+        .find(|index| !known_indexes.contains(index))
+        .expect("the other three members have a seed")
 }
 
 /// Returns `left - right`.

@@ -35,25 +35,7 @@ impl Sealer {
     ) -> Result<HashedInput, SealError> {
         let kind = InputKind::Positions;
         let writer = self.start_input(topology, header, table_id, kind, positions, rng)?;
-        Ok(write_positions(writer, positions))
-    }
-
-    /// Seals positions as a dishonest bank does, which sends each member `deal_seed(member, seed)` for
-    /// each seed that is not its own.
-    #[cfg(feature = "testing")]
-    pub fn seal_positions_with_seeds(
-        &mut self,
-        topology: &Topology,
-        header: &BatchHeader,
-        positions: &[Option<[u64; VALUE_COUNT]>],
-        rng: &mut impl CryptoRng,
-        deal_seed: impl Fn(usize, Seed) -> Seed,
-    ) -> Result<HashedInput, SealError> {
-        let writer = InputWriter {
-            source: crate::seed_prefix::SeedSource::Records(&deal_seed),
-            ..self.start_input(topology, header, None, InputKind::Positions, positions, rng)?
-        };
-        Ok(write_positions(writer, positions))
+        Ok(writer.seal_positions(positions))
     }
 
     /// Seals the application of each row of `header` with a new verdict mask, both shared with keys that
@@ -126,12 +108,4 @@ impl Sealer {
                 .collect(),
         })
     }
-}
-
-fn write_positions(writer: InputWriter, positions: &[Option<[u64; VALUE_COUNT]>]) -> HashedInput {
-    let mut entries = SecretBuffer::new(positions.len());
-    for (entry, position) in entries.iter_mut().zip(positions) {
-        *entry = position.unwrap_or(REFUSED_ENTRY);
-    }
-    writer.seal_entries(&entries, |_, _| {})
 }

@@ -2,7 +2,10 @@
 
 use std::{array, sync::Arc};
 
-use bulwark_mpc::preprocessing::{BlockBatch, BlockRange};
+use bulwark_mpc::{
+    preprocessing::{BlockBatch, BlockRange},
+    seeded_sharing::list_seed_indexes,
+};
 use bulwark_types::{
     GROUP_SIZE,
     batch::{BatchLease, HashedInput},
@@ -66,6 +69,18 @@ impl TestMember {
         let mut evaluation = LeaseEvaluation::new(self.worker, lease.clone());
         evaluation.set_blocks(BlockRange::new(batches, 0, block_count).expect("enough blocks"));
         evaluation
+    }
+
+    /// Changes every bank's master seed of the set `seed_index`, in the same way at each of its members.
+    pub fn change_master_seeds(&mut self, seed_index: usize) {
+        let indexes = list_seed_indexes(self.worker.member.into());
+        for table in &mut self.exchange.tables.0 {
+            for (_, column) in
+                (indexes.iter().zip(&mut table.columns)).filter(|entry| *entry.0 == seed_index)
+            {
+                column.iter_mut().for_each(|seed| seed[0] ^= 1);
+            }
+        }
     }
 
     /// Lets `evaluation` read `inputs`.

@@ -2,7 +2,10 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod ciphers;
 mod evaluation;
+mod privacy;
+mod soundness;
 
 use std::{
     array,
@@ -32,6 +35,7 @@ use bulwark_sealing::{
 
 const GROUP: GroupId = GroupId(0);
 const BANK_COUNT: u16 = 6;
+const CONTRIBUTOR: BankId = BankId(3);
 const FIRST_PLAN: u8 = 0b00111;
 const OUT_OF_RANGE: RowState = RowState::Finished(Outcome::Failed(FailureReason::InputOutOfRange));
 
@@ -155,6 +159,19 @@ impl Fixture {
         (self.lease.inputs.iter())
             .position(|input| input.agent.bank == bank && input.kind == kind)
             .unwrap()
+    }
+
+    /// Seals `positions` of [`CONTRIBUTOR`] for all rows.
+    fn seal_positions(&mut self, positions: &[Option<[u64; 3]>]) -> HashedInput {
+        let Self {
+            cluster,
+            lease,
+            rng,
+            ..
+        } = self;
+        let table_id = cluster.table_ids.get(&GROUP).copied();
+        let sealer = cluster.sealers.get_mut(&CONTRIBUTOR).unwrap();
+        (sealer.seal_positions(&cluster.topology, &lease.header, table_id, positions, rng)).unwrap()
     }
 
     /// Returns the evaluation of `member`, which has read all inputs.
