@@ -21,9 +21,7 @@ use bytes::Bytes;
 
 use crate::degree_proof::{self, BLINDING_COUNT, DegreeProof};
 use crate::extension_field::Fp2;
-use crate::field::{
-    Fp, SmallSum, count_encoded_bytes, decode_elements, encode_elements, fold, sum_products,
-};
+use crate::field::{Fp, SmallSum, count_encoded_bytes, decode_elements, encode_elements};
 use crate::secret_buffer::SecretBuffer;
 use crate::seeded_sharing::{self, MEMBER_SEED_COUNT, SEED_COUNT, Seed, list_seed_indexes};
 use crate::shamir::{self, QUORUM_SIZE};
@@ -143,15 +141,17 @@ impl Prover {
     /// [`Self::encode_digit_corrections`]. A second result for another hash would reveal the digits.
     pub fn encode_coefficient_corrections(self, digit_hash: &[u8; 32]) -> Bytes {
         let (digit_count, octal_count) = (self.digits.len(), self.layout.count_octal_digits());
-        let weights = expand_weights(digit_hash, digit_count);
+        let mut products = expand_weights(digit_hash, digit_count);
         let slopes = &self.secrets[self.layout.locate_slopes()];
-        let select_terms = |range: Range<usize>| Terms {
-            digits: &self.digits[range.clone()],
-            slopes: select_coordinates(slopes, range.clone()),
-            weights: select_coordinates(&weights, range),
-        };
-        let mut corrections = compute_coefficients::<RADIX>(select_terms(0..octal_count));
-        let bit_coefficients = compute_coefficients::<2>(select_terms(octal_count..digit_count));
+        let terms = Terms::select(&self.digits, slopes, &mut products, 0..octal_count);
+        let mut corrections = compute_coefficients::<RADIX>(terms);
+        let terms = Terms::select(
+            &self.digits,
+            slopes,
+            &mut products,
+            octal_count..digit_count,
+        );
+        let bit_coefficients = compute_coefficients::<2>(terms);
         let corrections = corrections.as_flattened_mut();
         for (sum, coefficient) in corrections.iter_mut().zip(bit_coefficients.as_flattened()) {
             *sum += *coefficient;
@@ -315,7 +315,7 @@ impl ProofCheck {
             (self.layout.count_digits(), self.layout.count_octal_digits());
         let weights = expand_weights(&self.digit_hash, digit_count);
         let select_terms = |range: Range<usize>| {
-            [&values, &weights].map(|elements| select_coordinates(elements, range.clone()))
+            [&values[..], &weights].map(|elements| select_coordinates(elements, range.clone()))
         };
         let octal_sum = sum_weighted(select_terms(0..octal_count), evaluate_octal_polynomial);
         let bit_sum = sum_weighted(
@@ -338,8 +338,8 @@ fn select_coordinates(elements: &[Fp], range: Range<usize>) -> [&[Fp]; 2] {
     [&first[range.clone()], &second[range]]
 }
 
-fn expand_weights(digit_hash: &[u8; 32], digit_count: usize) -> Vec<Fp> {
-    let mut weights = vec![Fp::ZERO; 2 * digit_count];
+fn expand_weights(digit_hash: &[u8; 32], digit_count: usize) -> SecretBuffer<Fp> {
+    let mut weights = SecretBuffer::new(2 * digit_count);
     seeded_sharing::write_public_elements(digit_hash, &mut weights);
     weights
 }
@@ -408,11 +408,28 @@ fn zip_coordinates([first, second]: [&[Fp]; 2]) -> impl Iterator<Item = Fp2> {
     (first.iter().zip(second)).map(|(first, second)| Fp2([*first, *second]))
 }
 
-/// Digits with one polynomial `P`, with the coordinates of their slopes and weights.
+/// Digits with one polynomial `P`, with the coordinates of their slopes.
 struct Terms<'a> {
     digits: &'a [Fp],
     slopes: [&'a [Fp]; 2],
-    weights: [&'a [Fp]; 2],
+    /// Each digit's weight, times a power of its slope.
+    products: [&'a mut [Fp]; 2],
+}
+
+impl<'a> Terms<'a> {
+    fn select(
+        digits: &'a [Fp],
+        slopes: &'a [Fp],
+        products: &'a mut [Fp],
+        range: Range<usize>,
+    ) -> Self {
+        let (real, imaginary) = products.split_at_mut(digits.len());
+        Self {
+            digits: &digits[range.clone()],
+            slopes: select_coordinates(slopes, range.clone()),
+            products: [&mut real[range.clone()], &mut imaginary[range]],
+        }
+    }
 }
 
 /// For the polynomial `P` with the roots `0..DEGREE`, entry `k` has coefficient `k + 1` of each
@@ -444,34 +461,40 @@ const fn tabulate_coefficients<const DEGREE: usize>() -> [[u64; 2]; DEGREE] {
 
 /// Returns the coefficients of the part of `G` from `terms`, whose digits are below `DEGREE`.
 fn compute_coefficients<const DEGREE: usize>(terms: Terms) -> [[Fp; 2]; DEGREE] {
-    let sums = vectorize(
-        #[inline(always)]
-        || {
-            let table = const { tabulate_coefficients::<DEGREE>() };
-            let mut sums = [[SmallSum::default(); 2]; DEGREE];
-            let factors = zip_coordinates(terms.slopes).zip(zip_coordinates(terms.weights));
-            for (digit, (slope, weight)) in terms.digits.iter().zip(factors) {
-                let word_mask = (digit.value() >> 2).wrapping_neg();
-                let shift = (digit.value() & 3) << 4;
-                let [real, imaginary, negated] =
-                    [slope.0[0], slope.0[1], -slope.0[1]].map(Fp::value);
-                let mut term = weight.0.map(Fp::value);
-                for degree in 0..DEGREE {
-                    term = [
-                        fold(sum_products([(term[0], real), (term[1], negated)])),
-                        fold(sum_products([(term[0], imaginary), (term[1], real)])),
-                    ];
-                    let [low_word, high_word] = table[degree];
-                    let word = low_word ^ (low_word ^ high_word) & word_mask;
-                    let coefficient = i32::from((word >> shift) as i16);
-                    sums[degree][0].add_product(term[0], coefficient);
-                    sums[degree][1].add_product(term[1], coefficient);
-                }
-            }
-            sums
-        },
-    );
-    sums.map(|coordinates| coordinates.map(SmallSum::reduce))
+    let Terms {
+        digits,
+        slopes,
+        products: [real, imaginary],
+    } = terms;
+    const { tabulate_coefficients::<DEGREE>() }.map(|words| {
+        vectorize(
+            #[inline(always)]
+            || compute_next_coefficient(words, digits, slopes, real, imaginary),
+        )
+    })
+}
+
+/// Multiplies the products with the coordinates `real` and `imaginary` by their slopes, and returns their
+/// sum with each digit's factor from `words`.
+#[inline(always)]
+fn compute_next_coefficient(
+    [low_word, high_word]: [u64; 2],
+    digits: &[Fp],
+    slopes: [&[Fp]; 2],
+    real: &mut [Fp],
+    imaginary: &mut [Fp],
+) -> [Fp; 2] {
+    let mut sums = [SmallSum::default(); 2];
+    let lines = digits.iter().zip(zip_coordinates(slopes));
+    for ((real, imaginary), (digit, slope)) in real.iter_mut().zip(imaginary).zip(lines) {
+        let product = Fp2([*real, *imaginary]).multiply_limbs(slope).0;
+        let word = low_word ^ (low_word ^ high_word) & (digit.value() >> 2).wrapping_neg();
+        let factor = i32::from((word >> ((digit.value() & 3) << 4)) as i16);
+        sums[0].add_product(product[0].value(), factor);
+        sums[1].add_product(product[1].value(), factor);
+        [*real, *imaginary] = product;
+    }
+    [sums[0].reduce(), sums[1].reduce()]
 }
 
 #[inline(always)]
