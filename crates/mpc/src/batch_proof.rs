@@ -317,12 +317,8 @@ impl ProofCheck {
         let select_terms = |range: Range<usize>| {
             [&values[..], &weights].map(|elements| select_coordinates(elements, range.clone()))
         };
-        let octal_sum = sum_weighted(select_terms(0..octal_count), evaluate_octal_polynomial);
-        let bit_sum = sum_weighted(
-            select_terms(octal_count..digit_count),
-            #[inline(always)]
-            |value| value.multiply_limbs(value + -Fp::ONE),
-        );
+        let octal_sum = sum_weighted::<RADIX>(select_terms(0..octal_count));
+        let bit_sum = sum_weighted::<2>(select_terms(octal_count..digit_count));
         Some((octal_sum + bit_sum).0)
     }
 
@@ -378,7 +374,7 @@ fn join_digits(layout: Layout, digits: &[Fp]) -> SecretBuffer<Fp> {
             for index in (0..OCTAL_DIGIT_COUNT).rev() {
                 let digits = &digits[layout.locate_octal_digits(index)];
                 for (value, digit) in entries.iter_mut().zip(digits) {
-                    *value = Fp::new(value.value() << DIGIT_BIT_COUNT) + *digit;
+                    *value = value.shift_left(DIGIT_BIT_COUNT) + *digit;
                 }
             }
         },
@@ -497,23 +493,29 @@ fn compute_next_coefficient(
     [sums[0].reduce(), sums[1].reduce()]
 }
 
+/// Evaluates the polynomial with the roots `0..DEGREE`, where `DEGREE` is 2 or 8.
 #[inline(always)]
-fn evaluate_octal_polynomial(value: Fp2) -> Fp2 {
-    // The roots `k` and `7 - k` give the factor `outer + k * (7 - k)`.
-    let outer = value.multiply_limbs(value + -Fp::new(7));
-    let low = outer.multiply_limbs(outer + Fp::new(6));
-    low.multiply_limbs((outer + Fp::new(10)).multiply_limbs(outer + Fp::new(12)))
+fn evaluate_polynomial<const DEGREE: usize>(value: Fp2) -> Fp2 {
+    if DEGREE == 2 {
+        return value.square_limbs() - value;
+    }
+    // The roots `k` and `7 - k` give one factor that is linear in `t`. The four factors have the roots
+    // 7, 1, -3 and -5, and the product `(t^2 - 21)^2 - 64 * t - 336`.
+    let t = (value + -Fp::new(7).halve()).square_limbs() + -Fp::new(21).halve().halve();
+    let linear_term = Fp2([t.0[0].shift_left(6), t.0[1].shift_left(6)]);
+    (t.square_limbs() + -Fp::new(21)).square_limbs() - linear_term + -Fp::new(336)
 }
 
-/// Returns the sum of each weight times `polynomial(value)`.
-#[inline(always)]
-fn sum_weighted([values, weights]: [[&[Fp]; 2]; 2], polynomial: impl Fn(Fp2) -> Fp2) -> Fp2 {
+/// Returns the sum of each weight times the polynomial of `DEGREE` at its value.
+fn sum_weighted<const DEGREE: usize>([values, weights]: [[&[Fp]; 2]; 2]) -> Fp2 {
     let sums = vectorize(
         #[inline(always)]
         || {
             let mut sums = [SmallSum::default(); 2];
             for (value, weight) in zip_coordinates(values).zip(zip_coordinates(weights)) {
-                let [real, imaginary] = polynomial(value).multiply_limbs(weight).0;
+                let [real, imaginary] = evaluate_polynomial::<DEGREE>(value)
+                    .multiply_limbs(weight)
+                    .0;
                 sums[0].add_product(real.value(), 1);
                 sums[1].add_product(imaginary.value(), 1);
             }
