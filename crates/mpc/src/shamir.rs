@@ -1,5 +1,8 @@
 //! Degree-2 Shamir sharing among the five members of a group. Member `m` has the point `m + 1`.
 
+use std::array::from_fn;
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 
 use crate::field::{Fp, decode_elements, sum_products};
@@ -30,7 +33,7 @@ pub const fn get_member_point(member: usize) -> Fp {
 /// Shares `secret` with the given linear and quadratic `coefficients`, which must be uniform.
 pub fn share(secret: Fp, coefficients: [Fp; 2]) -> [Fp; MEMBER_COUNT] {
     let polynomial = Polynomial([secret, coefficients[0], coefficients[1]]);
-    std::array::from_fn(|member| polynomial.get_share(member))
+    from_fn(|member| polynomial.get_share(member))
 }
 
 /// Reconstructs a vector of secrets from three `(member index, shares)` pairs.
@@ -78,7 +81,7 @@ impl Polynomial {
     /// Interpolates three `(member index, share)` pairs.
     pub fn interpolate(shares: [(usize, Fp); QUORUM_SIZE]) -> Result<Self, ShamirError> {
         let basis = get_basis(shares.map(|(member, _)| member))?;
-        Ok(Self(std::array::from_fn(|degree| {
+        Ok(Self(from_fn(|degree| {
             basis
                 .iter()
                 .zip(shares)
@@ -103,14 +106,22 @@ impl Polynomial {
     }
 }
 
+type Basis = [Polynomial; QUORUM_SIZE];
+
 /// Returns the Lagrange basis polynomials of the points of `members`.
-fn get_basis(members: [usize; QUORUM_SIZE]) -> Result<[Polynomial; QUORUM_SIZE], ShamirError> {
-    let [a, b, c] = members.map(|member| get_member_point(member.min(MEMBER_COUNT)));
-    let inverse = ((a - b) * (b - c) * (c - a))
-        .invert()
-        .filter(|_| members.iter().all(|member| *member < MEMBER_COUNT))
-        .ok_or(ShamirError::Members(members))?;
-    Ok([(b, c), (c, a), (a, b)].map(|(root, other_root)| {
+fn get_basis(members: [usize; QUORUM_SIZE]) -> Result<Basis, ShamirError> {
+    /// An inversion takes longer than reconstructing a few hundred secrets.
+    static BASES: LazyLock<[[[Option<Basis>; MEMBER_COUNT]; MEMBER_COUNT]; MEMBER_COUNT]> =
+        LazyLock::new(|| from_fn(|a| from_fn(|b| from_fn(|c| compute_basis([a, b, c])))));
+    let [a, b, c] = members;
+    let basis = (BASES.get(a)).and_then(|bases| *bases.get(b)?.get(c)?);
+    basis.ok_or(ShamirError::Members(members))
+}
+
+fn compute_basis(members: [usize; QUORUM_SIZE]) -> Option<Basis> {
+    let [a, b, c] = members.map(get_member_point);
+    let inverse = ((a - b) * (b - c) * (c - a)).invert()?;
+    Some([(b, c), (c, a), (a, b)].map(|(root, other_root)| {
         let scale = (other_root - root) * inverse;
         Polynomial([
             root * other_root * scale,
