@@ -18,6 +18,7 @@ use std::array;
 use std::ops::Range;
 
 use bytes::Bytes;
+use sha2::{Digest, Sha256};
 
 use crate::degree_proof::{self, BLINDING_COUNT, DegreeProof};
 use crate::extension_field::Fp2;
@@ -182,12 +183,14 @@ pub struct PublicProof<'a> {
     digit_corrections: &'a [u8],
     digit_hash: [u8; 32],
     coefficient_corrections: &'a [u8],
-    hash: blake3::Hash,
+    hash: [u8; 32],
 }
 
 /// Returns a hash of all that `digit_hash` covers and of the rest of the proof. It gives the point.
 pub fn hash_proof(digit_hash: &[u8; 32], coefficient_corrections: &[u8]) -> [u8; 32] {
-    blake3::keyed_hash(digit_hash, coefficient_corrections).into()
+    (Sha256::new_with_prefix(digit_hash).chain_update(coefficient_corrections))
+        .finalize()
+        .into()
 }
 
 impl<'a> PublicProof<'a> {
@@ -201,13 +204,13 @@ impl<'a> PublicProof<'a> {
             digit_corrections,
             digit_hash,
             coefficient_corrections,
-            hash: hash_proof(&digit_hash, coefficient_corrections).into(),
+            hash: hash_proof(&digit_hash, coefficient_corrections),
         }
     }
 
     /// Returns the result of [`hash_proof`].
     pub fn get_hash(&self) -> [u8; 32] {
-        self.hash.into()
+        self.hash
     }
 }
 
@@ -259,7 +262,7 @@ impl RandomShares {
             update_each(&mut self.shares[range], &corrections, |a, b| a + b);
         }
         let digits = &self.shares[..digit_count];
-        let point = Fp2::from_hash(&proof.hash);
+        let point = Fp2::from_hash(&proof.hash.into());
         let coefficients = Fp2::read_all(&self.shares[layout.locate_coefficients()]);
         let check = ProofCheck {
             layout,

@@ -84,7 +84,7 @@ impl Shape {
 }
 
 pub(crate) fn hash_digits(binding: &Binding, head_digest: &Digest) -> [u8; 32] {
-    blake3::keyed_hash(&binding.0, &head_digest.0).into()
+    binding.compute_digest(&head_digest.0).0
 }
 
 /// All that a bank needs to seal one input, except its values.

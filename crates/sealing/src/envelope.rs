@@ -1,8 +1,12 @@
 //! What an application and a position have in common: a preamble, and digests that bind them to a job.
 
-use aws_lc_rs::digest::{Context, SHA256};
-
-use bulwark_types::{batch::InputKind, book::BookClaim, ids::Digest, job::JobHeader, wire};
+use bulwark_types::{
+    batch::InputKind,
+    book::BookClaim,
+    ids::{Digest, compute_joined_sha256},
+    job::JobHeader,
+    wire,
+};
 
 const ENVELOPE_VERSION: u8 = 4;
 /// The version and the nonce.
@@ -40,7 +44,7 @@ impl Binding {
             InputKind::Positions => b"bulwark v6 positions binding",
             InputKind::Applications => b"bulwark v6 applications binding",
         };
-        Self(blake3::keyed_hash(&header_digest.0, label).into())
+        Self(compute_joined_sha256([label, &header_digest.0]).0)
     }
 
     /// No range proof of an application can pass as the submitter's position.
@@ -67,10 +71,6 @@ impl Binding {
 
     /// Returns the SHA-256 of the binding and `bytes`.
     pub(crate) fn compute_digest(&self, bytes: &[u8]) -> Digest {
-        let mut context = Context::new(&SHA256);
-        context.update(&self.0);
-        context.update(bytes);
-        let digest = context.finish();
-        Digest(std::array::from_fn(|index| digest.as_ref()[index]))
+        compute_joined_sha256([&self.0, bytes])
     }
 }

@@ -2,8 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
-use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest as _, Sha256};
 
 use crate::{GROUP_SIZE, MAX_AGENT_COUNT, REPLICA_COUNT};
 
@@ -335,11 +335,17 @@ impl FromStr for NodeId {
 
 /// Returns the SHA-256 digest of `bytes`.
 pub fn compute_sha256(bytes: &[u8]) -> Digest {
+    compute_joined_sha256([bytes])
+}
+
+/// Returns the SHA-256 digest of the concatenation of `parts`.
+pub fn compute_joined_sha256<const N: usize>(parts: [&[u8]; N]) -> Digest {
     Digest(
-        digest(&SHA256, bytes)
-            .as_ref()
-            .try_into()
-            .expect("SHA-256 digests have 32 bytes"),
+        parts
+            .iter()
+            .fold(Sha256::new(), Sha256::chain_update)
+            .finalize()
+            .into(),
     )
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::row_set::RowSet;
 use crate::{
-    ids::{BankId, Digest, GroupId, JobId, ShardId},
+    ids::{BankId, Digest, GroupId, JobId, ShardId, compute_joined_sha256},
     subject::PolicyId,
     submission_id::apply_id_mask,
     time::Timestamp,
@@ -105,9 +105,6 @@ impl BatchHeader {
 
     /// Returns the digest to which an input for all rows of this header is bound.
     pub fn compute_digest(&self) -> Digest {
-        Digest(blake3::derive_key(
-            "bulwark v1 batch header",
-            &wire::encode(self),
-        ))
+        compute_joined_sha256([b"bulwark v1 batch header", &wire::encode(self)])
     }
 }

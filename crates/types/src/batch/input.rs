@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::Digest;
+use crate::ids::{Digest, compute_joined_sha256, compute_sha256};
 
 /// Most bytes of one [`BatchInput`].
 pub const MAX_BATCH_INPUT_BYTES: usize = 128 * 1024;
@@ -34,7 +34,7 @@ impl HashedInput {
 
     /// Hashes `input`, which may be malformed.
     pub fn new(input: BatchInput) -> Self {
-        let head_digest = hash_head(split_tail(&input.0).0);
+        let head_digest = compute_sha256(split_tail(&input.0).0);
         Self::with_head_digest(input, head_digest)
     }
 
@@ -43,14 +43,14 @@ impl HashedInput {
         mut head: Vec<u8>,
         build_tail: impl FnOnce(&Digest) -> [u8; Self::TAIL_LENGTH],
     ) -> Self {
-        let head_digest = hash_head(&head);
+        let head_digest = compute_sha256(&head);
         head.extend_from_slice(&build_tail(&head_digest));
         Self::with_head_digest(BatchInput(head.into()), head_digest)
     }
 
     fn with_head_digest(input: BatchInput, head_digest: Digest) -> Self {
         Self {
-            digest: Digest(blake3::keyed_hash(&head_digest.0, split_tail(&input.0).1).into()),
+            digest: compute_joined_sha256([&head_digest.0, split_tail(&input.0).1]),
             input,
             head_digest,
         }
@@ -75,8 +75,4 @@ impl HashedInput {
 
 fn split_tail(bytes: &[u8]) -> (&[u8], &[u8]) {
     bytes.split_at(bytes.len().saturating_sub(HashedInput::TAIL_LENGTH))
-}
-
-fn hash_head(head: &[u8]) -> Digest {
-    Digest(blake3::hash(head).into())
 }

@@ -10,7 +10,7 @@ use super::{
 };
 pub use crate::job::VerdictNonce;
 use crate::{
-    ids::{AgentId, Digest, FencingToken},
+    ids::{AgentId, Digest, FencingToken, compute_joined_sha256},
     job::{BlockRange, JobHeader},
     subject::JobSubject,
     submission_id::UNIQUE_ID_REVISION,
@@ -85,10 +85,7 @@ pub struct CommittedLease {
 impl BatchLease {
     /// Returns the digest that members compare.
     pub fn compute_digest(&self) -> Digest {
-        Digest(blake3::derive_key(
-            "bulwark v1 batch lease",
-            &wire::encode(self),
-        ))
+        compute_joined_sha256([b"bulwark v1 batch lease", &wire::encode(self)])
     }
 
     /// Returns each of `rows` with its blocks, or `None` unless their block counts add up to `blocks`.
