@@ -31,7 +31,6 @@ use super::{
     envelope::{Binding, Nonce},
     row_application::{ApplicationShares, SECTION_LENGTH, read_section},
     seed_prefix::{SeedPrefix, SeedSource, append_seed_prefix, get_prefix_length},
-    seed_table::derive_batch_seed,
     share_keys::{MAC_LENGTH, ShareKeys},
     unsealer::{MemberSeeds, SeedRequest},
 };
@@ -122,14 +121,7 @@ impl InputWriter<'_> {
         } = self;
         let has_table = matches!(source, SeedSource::Table(..));
         let mut head = Vec::with_capacity(self.shape.get_length(has_table));
-        let (seeds, context) = append_seed_prefix(
-            &mut head,
-            member_keys,
-            source,
-            &binding,
-            &nonce,
-            derive_batch_seed,
-        );
+        let (seeds, context) = append_seed_prefix(&mut head, member_keys, source, &binding, &nonce);
         if !has_table {
             let proof = batch_proof::prove_consistency(entries.len(), &seeds, &context.0);
             head.extend_from_slice(&degree_proof::encode_proof(&proof));
@@ -227,7 +219,6 @@ impl<'a> InputView<'a> {
             prefix: self.prefix,
             body_digest: Digest(self.proof.get_hash()),
             mac: self.mac,
-            derive_seed: derive_batch_seed,
         }
     }
 

@@ -18,7 +18,6 @@ use super::{
     VALUE_COUNT,
     envelope::{Binding, Nonce},
     seed_prefix::{SeedPrefix, SeedSource, append_seed_prefix, get_prefix_length},
-    seed_table::derive_seed,
     share_keys::{MAC_LENGTH, ShareKeys},
 };
 use bulwark_types::{
@@ -45,8 +44,7 @@ pub(crate) fn append_section(
     values: [u64; VALUE_COUNT],
 ) {
     let start = envelope.len();
-    let (seeds, context) =
-        append_seed_prefix(envelope, member_keys, source, binding, nonce, derive_seed);
+    let (seeds, context) = append_seed_prefix(envelope, member_keys, source, binding, nonce);
     let corrections = range_proof::prove_values(values, &seeds, &context.0);
     envelope.extend_from_slice(&encode_elements(&corrections));
     let body_digest = binding.compute_digest(&envelope[start..]);

@@ -22,7 +22,7 @@ use zeroize::Zeroizing;
 
 use super::{
     envelope::{Binding, Nonce, PREAMBLE_LENGTH, append_preamble, parse_preamble},
-    seed_table::{MasterSeed, SeedFunction},
+    seed_table::{MasterSeed, derive_seed},
     share_keys::{KEY_CHECK_LENGTH, ShareKeys, apply_xor},
 };
 
@@ -52,7 +52,6 @@ pub(crate) fn append_seed_prefix(
     source: SeedSource,
     binding: &Binding,
     nonce: &Nonce,
-    derive_seed: SeedFunction,
 ) -> (Zeroizing<[Seed; SEED_COUNT]>, Digest) {
     let start = envelope.len();
     append_preamble(envelope, nonce);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use bulwark_types::{
-    ids::{BankId, Digest, GroupId, PublicKey, SeedTableId, compute_joined_sha256},
+    ids::{BankId, Digest, GroupId, PublicKey, SeedTableId},
     topology::Topology,
     wire,
 };
@@ -20,15 +20,6 @@ use bulwark_types::{
 const MAX_TABLE_COUNT: usize = 8;
 
 pub(crate) type MasterSeed = [u8; 32];
-
-/// Gives the seed of one input, from a master seed and the input's context.
-pub(crate) type SeedFunction = fn(&MasterSeed, &Digest) -> Seed;
-
-/// The [`SeedFunction`] of batches: SHA-256 of one block, which has room for 184 bits of the context.
-pub(crate) fn derive_batch_seed(master_seed: &MasterSeed, context: &Digest) -> Seed {
-    let hash = Zeroizing::new(compute_joined_sha256([master_seed, &context.0[..23]]).0);
-    std::array::from_fn(|index| hash[index])
-}
 
 /// Returns the seed of one position. `context` is the digest of its job's header and its nonce.
 pub(crate) fn derive_seed(master_seed: &MasterSeed, context: &Digest) -> Seed {
@@ -107,7 +98,6 @@ impl SeedTables {
         id: SeedTableId,
         bank: BankId,
         context: &Digest,
-        derive_seed: SeedFunction,
     ) -> Option<Zeroizing<[Seed; MEMBER_SEED_COUNT]>> {
         let table = self.find_table(id)?;
         let row = table.banks.binary_search(&bank.0).ok()?;

@@ -15,7 +15,7 @@ use super::{
     envelope::Binding,
     position::Section,
     seed_prefix::SeedPrefix,
-    seed_table::{SeedFunction, SeedTables, derive_seed},
+    seed_table::SeedTables,
     share_keys::{KeyContext, ShareKeys},
 };
 use bulwark_types::{
@@ -69,7 +69,6 @@ pub(crate) struct SeedRequest<'a> {
     /// A hash of `binding` and of the whole input without its MACs.
     pub(crate) body_digest: Digest,
     pub(crate) mac: &'a [u8],
-    pub(crate) derive_seed: SeedFunction,
 }
 
 /// What a member has of an authentic input.
@@ -187,7 +186,6 @@ impl Unsealer {
                 prefix: section.prefix,
                 body_digest,
                 mac: section.get_mac(member),
-                derive_seed,
             };
             let MemberSeeds { seeds, context, .. } =
                 self.read_seeds(topology, tables, admission_revision, request)?;
@@ -223,13 +221,12 @@ impl Unsealer {
             prefix,
             body_digest,
             mac,
-            derive_seed,
         } = request;
         let member = usize::from(self.worker.member);
         let keys = self.select_share_keys(topology, bank, &body_digest, mac, admission_revision)?;
         let context = binding.compute_digest(prefix.bytes);
         let seeds = match prefix.table_id {
-            Some(id) => tables.derive_seeds(id, bank, &context, derive_seed),
+            Some(id) => tables.derive_seeds(id, bank, &context),
             None => prefix.decrypt_seeds(member, keys, binding),
         };
         match (seeds, keys.is_valid_mac(&body_digest, mac)) {
