@@ -92,3 +92,25 @@ fn bad_members_and_lengths_are_refused() {
 fn debug_output_hides_the_value() {
     assert!(!format!("{:?}", Polynomial([Fp::new(123_456); 3])).contains("123"));
 }
+
+#[test]
+fn encoding_has_the_elements_bits_in_order_under_every_instruction_set() {
+    let rng = &mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1);
+    bulwark_mpc::testing::run_at_each_level(|| {
+        for count in 0..35 {
+            let elements = Vec::from_iter((0..count).map(|_| Fp::random(rng)));
+            let mut expected = vec![0; (61 * elements.len()).div_ceil(8)];
+            for bit in 0..61 * count {
+                expected[bit / 8] |=
+                    ((elements[bit / 61].value() >> (bit % 61)) as u8 & 1) << (bit % 8);
+            }
+            assert_eq!(encode_elements(&elements), expected);
+            assert_eq!(decode_elements(&expected), Ok(elements));
+            for index in 0..count {
+                let mut bytes = expected.clone();
+                (61 * index..61 * (index + 1)).for_each(|bit| bytes[bit / 8] |= 1 << (bit % 8));
+                assert_eq!(decode_elements(&bytes), Err(DecodeError::NotCanonical));
+            }
+        }
+    });
+}

@@ -119,3 +119,19 @@ pub(crate) fn split_ids(list: &[u8]) -> Result<Zeroizing<Vec<String>>, DecryptEr
     }
     Ok(ids)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_with_invalid_utf8_or_inner_padding_is_refused() {
+        assert_eq!(
+            *split_ids(strip_padding(b"a\xffb\xfe\xfe")).unwrap(),
+            ["a", "b"]
+        );
+        for list in [&b"a\xfeb"[..], b"a\xc3", b"a\xff", b"\xfe"] {
+            assert_eq!(split_ids(strip_padding(list)), Err(DecryptError::Invalid));
+        }
+    }
+}

@@ -7,7 +7,7 @@ use bulwark_sealing::{
     encrypt_request,
 };
 use bulwark_types::{
-    batch::{BatchHeader, EncryptedBorrower, EncryptedRequest, WrappedKey},
+    batch::{BatchHeader, EncryptedBorrower, EncryptedRequest, VerdictNonce, WrappedKey},
     ids::compute_sha256,
     job::JobHeader,
     testing::{BORROWER_ID, build_application},
@@ -392,4 +392,24 @@ fn request_is_readable_with_any_secret_that_has_its_version() {
         let request = submission.encrypt_request(writer);
         assert_eq!(submission.decrypt_request(reader, &request), expected);
     }
+}
+
+/// The ledger stores requests and verdict nonces, so later versions must derive the same from them.
+#[test]
+fn stored_request_and_verdict_key_never_change() {
+    let mut submission = Submission::new(&[BORROWER_ID]);
+    let secret: RootSecret = "01".repeat(32).parse().unwrap();
+    submission.fixture.lease.header.rows[0].job_id = JobId([2; 16]);
+    submission.fixture.lease.header.policies[0].digest.0 = [3; 32];
+    submission.fixture.rng = ChaCha8Rng::seed_from_u64(4);
+    submission.derive_headers(&secret);
+    let request_digest = compute_sha256(&submission.encrypt_request(&secret).0);
+    let key = secret.derive_batch_verdict_key(&submission.job_header, VerdictNonce([5; 16]));
+    assert_eq!(
+        serde_json::json!([request_digest, key]),
+        serde_json::json!([
+            "879509f6b90eef9830b28d45bb19d1f2c0f18854c061d1ecac3110feb3d393e4",
+            "8bb0a807a9c924aec84ca5d8b4acae7f51718501d69835433c68921b3a889af0"
+        ])
+    );
 }

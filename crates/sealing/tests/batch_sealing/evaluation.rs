@@ -267,3 +267,18 @@ fn malformed_shares_of_a_fourth_member_block_nothing() {
     run.deliver_all();
     fixture.assert_verdict(&run, 2, 0);
 }
+
+#[test]
+fn every_instruction_set_gives_the_same_inputs_and_messages() {
+    let transcripts = bulwark_mpc::testing::run_at_each_level(|| {
+        let mut fixture = Fixture::new(11, false);
+        let run = fixture.evaluate_lease(FIRST_PLAN);
+        fixture.assert_verdict(&run, 0, 10);
+        (fixture.inputs, run.messages)
+    });
+    assert!(
+        transcripts
+            .iter()
+            .all(|transcript| *transcript == transcripts[0])
+    );
+}
