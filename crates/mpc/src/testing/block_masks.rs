@@ -37,7 +37,9 @@ pub fn list_block_masks(
     for block in 0..block_count {
         let get_secret = |column: usize| {
             let shares = [0, 1, 2].map(|member| (member, batches[member].columns[column][block]));
-            Polynomial::interpolate(shares).unwrap().get_secret()
+            Polynomial::interpolate(shares)
+                .expect("distinct members")
+                .get_secret()
         };
         masks.push((BlockMask::Sign, vec![(block, MASK, Fp::ONE)]));
         for (factor, scores) in FACTOR_SCORES.into_iter().enumerate() {
@@ -53,7 +55,7 @@ pub fn list_block_masks(
                         .iter()
                         .map(|&column| get_secret(column) + Fp::new((column == changed).into())),
                 );
-                let b = values.pop().unwrap();
+                let b = values.pop().expect("the last variable is b");
                 let mut change =
                     Vec::from_iter((0..).zip(columns.clone()).map(|(index, column)| {
                         let powers =
