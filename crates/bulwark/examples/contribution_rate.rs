@@ -1,32 +1,35 @@
-//! Measures how many consortium-wide checks one agent contributes to. See `docs/bank-integration.md`.
+//! Measures what one agent spends on its positions in batches of consortium-wide checks, with the default query
+//! budget. See `docs/bank-integration.md`.
 //!
-//! The agent of `bank-00`, the replicas and the idle workers are real processes on four cores. This
-//! process plays the 59 other banks' agents on the remaining cores.
+//! The agents, four replicas and the workers that get the inputs are real processes. This process plays the
+//! fifth replica, and encrypts the other banks' rows. It sends `bank-00` a batch at each tick, and any full batch at once.
 
 use std::{
     fs::{self, File},
     io::{BufWriter, Write},
     path::{Path, PathBuf},
-    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
-use bulwark_messages::{
-    agent_api::{AgentRequest, ContributionReply, ContributionRequest, ContributionResponse},
-    document::Application,
-};
+use bulwark_messages::batch_api::{CollectionRequest, CollectionResponse, PositionRequest};
 use bulwark_node::{ConfigFile, NodeContext};
+use bulwark_sealing::BorrowerCipher;
 use bulwark_transport::Channel;
 use bulwark_types::{
-    ids::{BankId, GroupId, JobId, NodeId},
-    job::JobHeader,
+    batch::{BatchHeader, BatchId, BatchPolicy, BatchRow, MAX_ROW_COUNT},
+    config::ROOT_SECRET_FILE,
+    ids::{BankId, GroupId, JobId, NodeId, ReplicaId, ShardId},
+    job::{DOCUMENT_REVISION, JobHeader},
+    keys::RootSecret,
     policy::{Policy, PolicyFile},
+    subject::JobSubject,
     time::Timestamp,
     wire,
 };
 use clap::Parser;
+use rand::seq::IndexedMutRandom;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::{
     task::JoinSet,
@@ -34,82 +37,191 @@ use tokio::{
 };
 
 const BANK_COUNT: u16 = 60;
-/// Each submitter operates a member of one group at most.
-const GROUP_COUNT: u16 = 3;
-const SETTLING_TIME: Duration = Duration::from_secs(2);
+const REPLICA: ReplicaId = ReplicaId {
+    shard: ShardId(0),
+    replica: 4,
+};
+const TICKS_PER_SECOND: u32 = 125;
+/// The leader's limit for one agent.
+const MAX_OPEN_CALL_COUNT: usize = 64;
+/// For the election after the replica's end, and the workers' first triples.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
 struct Arguments {
     /// The `bulwark` binary.
     binary: PathBuf,
-    /// Borrowers in the book. Half of the requests are about others.
+    /// Borrowers in the book. Half of the checks are about others.
     #[arg(long, default_value_t = 10_000_000)]
     row_count: u64,
     /// Replaces the CSV book: a TOML file with the keys of `[agent.positions]`. The borrower IDs
     /// are `b-0`, `b-1` and so on.
     #[arg(long)]
     positions: Option<PathBuf>,
-    /// Requests per second, one run for each, before and after a crash.
-    #[arg(long, value_delimiter = ',', default_value = "10000")]
+    /// Checks per second, one run for each. The defaults give batches of 1, 4, 24 and 64 rows.
+    #[arg(long, value_delimiter = ',', default_value = "125,500,3000,100000")]
     rates: Vec<u32>,
     /// The length of each run.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
-    /// The cores of the cluster. This process takes the others.
+    /// The cores of the cluster. This process takes the others, or shares the last one.
     #[arg(long, default_value_t = 4)]
     core_count: usize,
 }
 
-struct Submitters {
-    contexts: Vec<(BankId, NodeContext)>,
+struct Leader {
+    context: NodeContext,
+    submitters: Vec<(BankId, RootSecret, BorrowerCipher)>,
     policy: Policy,
-    row_count: u64,
+    borrower_count: u64,
 }
 
-impl Submitters {
-    /// Asks `bank-00` about a random borrower, as a random other bank.
-    async fn request_contribution(&self) -> Result<()> {
-        let (bank, context) = &self.contexts[rand::random_range(..self.contexts.len())];
-        let topology = context.topology.borrow().clone();
-        let is_independent = |group: &GroupId| {
-            (topology.groups[group].members.iter()).all(|member| member.operator != *bank)
+impl Leader {
+    /// Returns `row_count` checks of random borrowers by random other banks.
+    fn build_request(&mut self, row_count: u32) -> CollectionRequest {
+        let (time, rng) = (Timestamp::from(SystemTime::now()), &mut rand::rng());
+        let lenders = Vec::from_iter((0..BANK_COUNT).map(BankId));
+        let build_row = |_| {
+            let (bank, secret, cipher) = self.submitters.choose_mut(rng).expect("there are banks");
+            let mut header = JobHeader {
+                document_revision: DOCUMENT_REVISION,
+                reference: None,
+                job_id: JobId(rand::random()),
+                submitter: *bank,
+                request_digest: Default::default(),
+                policy_digest: self.policy.digest,
+                deadline: time.add_ms(3000),
+                // No key is wrapped for the other lenders.
+                contributors: vec![BankId(0)],
+                candidates: Vec::new(),
+                subject: None,
+            };
+            let borrower_id = format!("b-{}", rand::random_range(0..self.borrower_count));
+            let salt = secret.derive_request_key(&header).derive_borrower_salt();
+            let row = BatchRow {
+                job_id: header.job_id,
+                submitter: header.submitter,
+                request_digest: header.request_digest,
+                deadline: header.deadline,
+                borrower_commitment: salt.commit_to_borrower(&borrower_id),
+                policy_index: 0,
+                named_contributors: None,
+                attempt: 0,
+            };
+            header.subject = Some(Box::new(JobSubject {
+                policy: self.policy.get_id(),
+                borrower_commitment: row.borrower_commitment,
+                application_commitment: Default::default(),
+                consortium_wide: true,
+                missing_contributors: Vec::new(),
+            }));
+            let (borrower, keys) = cipher.encrypt_borrowers(
+                &self.context.topology.borrow(),
+                &header,
+                &[borrower_id],
+                rng,
+            );
+            (row, borrower, keys[0])
         };
-        let groups = topology.groups.keys().copied();
-        let mut header = JobHeader {
-            document_revision: bulwark_types::job::DOCUMENT_REVISION,
-            reference: None,
-            job_id: JobId(rand::random()),
-            submitter: *bank,
-            request_digest: Default::default(),
-            policy_digest: self.policy.digest,
-            deadline: Timestamp::from(SystemTime::now()).add_ms(3000),
-            contributors: (0..BANK_COUNT).map(BankId).collect(),
-            candidates: groups.filter(is_independent).take(2).collect(),
-            subject: None,
+        let (rows, borrowers, keys) = (0..row_count).map(build_row).collect();
+        let header = BatchHeader {
+            id: BatchId {
+                shard: REPLICA.shard,
+                recovery_id: 0,
+                term: 1,
+                sequence: rand::random(),
+            },
+            group: GroupId(0),
+            lenders,
+            policies: vec![BatchPolicy {
+                id: self.policy.get_id(),
+                digest: self.policy.digest,
+                block_count: self.policy.count_blocks(),
+            }],
+            rows,
         };
-        let borrower_id = format!("b-{}", rand::random_range(0..2 * self.row_count));
-        let key = context.root_secret.borrow().derive_request_key(&header);
-        let application = Application {
-            monthly_income_cents: 650_000,
-            requested_amount_cents: 2_500_000,
-            monthly_payment_cents: 48_000,
-            variable_rate_amount_cents: 0,
-        };
-        let policy = self.policy.get_id();
-        let mut subject = key.build_subject(policy, &borrower_id, &application, &header.candidates);
-        subject.consortium_wide = true;
-        header.subject = Some(subject);
-        let payload = wire::encode(&AgentRequest::Contribute(ContributionRequest {
+        let request = PositionRequest {
             header,
-            borrower_id,
-            borrower_salt: key.derive_borrower_salt(),
-        }));
-        let call = (context.network).call(get_agent(), Channel::Agent, payload, TIMEOUT);
-        match wire::decode::<ContributionReply>(&call.await?)?.response {
-            ContributionResponse::Sealed(_) => Ok(()),
-            response => bail!("{response:?}"),
+            member_mask: 0b111,
+            ledger_time: time,
+            history_complete_since: Timestamp(0),
+            retention_ms: None,
+            may_wait: false,
+            borrowers,
+        };
+        CollectionRequest::SealPositions(request.into(), keys)
+    }
+
+    /// Offers `rate` checks per second, and describes the votes. A latency counts from its batch's scheduled time.
+    async fn measure_rate(&mut self, pid: u32, rate: u32, seconds: u32) -> Result<String> {
+        let row_count = rate.div_ceil(TICKS_PER_SECOND).min(MAX_ROW_COUNT as u32);
+        let batch_count = rate * seconds / row_count;
+        let (start, start_usage) = (Instant::now(), Usage::read(pid)?);
+        let (mut calls, mut latencies) = (JoinSet::new(), Vec::new());
+        for index in 0..batch_count {
+            let payload = wire::encode(&self.build_request(row_count));
+            let time = start + Duration::from_secs(seconds.into()) * index / batch_count;
+            if time > Instant::now() {
+                sleep_until(time).await;
+            }
+            let call = (self.context.network).call(get_agent(), Channel::Batch, payload, TIMEOUT);
+            calls.spawn(async move {
+                match wire::decode(&call.await?)? {
+                    CollectionResponse::Vote(vote) if vote.failures.is_empty() => {
+                        Ok(time.elapsed())
+                    }
+                    response => bail!("{response:?}"),
+                }
+            });
+            if calls.len() == MAX_OPEN_CALL_COUNT {
+                latencies.extend(calls.join_next().await.transpose()?);
+            }
         }
+        latencies.extend(calls.join_all().await);
+        let (elapsed, usage) = (
+            start.elapsed(),
+            start_usage.describe_increase(pid, batch_count)?,
+        );
+        let mut latencies = latencies.into_iter().collect::<Result<Vec<_>>>()?;
+        latencies.sort_unstable();
+        let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
+        let rate = f64::from(batch_count * row_count) / elapsed.as_secs_f64();
+        Ok(format!(
+            "{rate:.0}/s, p50 {p50:.1?}, p99 {p99:.1?}; for each batch of {row_count}: {usage}"
+        ))
+    }
+}
+
+struct Usage {
+    cpu_time: Duration,
+    /// How often a thread that still exists has blocked.
+    wakeup_count: u32,
+}
+
+impl Usage {
+    fn read(pid: u32) -> Result<Self> {
+        let read_count = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("status")).ok()?;
+            let count =
+                (status.lines()).find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
+            count.trim().parse::<u32>().ok()
+        };
+        let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+        Ok(Self {
+            cpu_time: read_cpu_time(pid)?,
+            wakeup_count: threads.filter_map(read_count).sum(),
+        })
+    }
+
+    /// Describes the usage of process `pid` since `self`, divided by `divisor`.
+    fn describe_increase(&self, pid: u32, divisor: u32) -> Result<String> {
+        let end = Self::read(pid)?;
+        Ok(format!(
+            "{} CPU-µs, {:.1} wake-ups",
+            ((end.cpu_time - self.cpu_time) / divisor).as_micros(),
+            f64::from(end.wakeup_count.saturating_sub(self.wakeup_count)) / f64::from(divisor)
+        ))
     }
 }
 
@@ -138,44 +250,6 @@ fn read_cpu_time(pid: u32) -> Result<Duration> {
     Ok(Duration::from_millis(10) * tick_counts.sum::<Result<u32, _>>()?)
 }
 
-/// Sends `rate` requests per second open loop, and describes the answers.
-async fn measure_rate(
-    submitters: Arc<Submitters>,
-    pid: u32,
-    rate: u32,
-    seconds: u32,
-) -> Result<String> {
-    let (start, start_cpu_time) = (Instant::now(), read_cpu_time(pid)?);
-    let (mut requests, request_count) = (JoinSet::new(), rate * seconds);
-    for index in 0..request_count {
-        let time = start + Duration::from_secs(1) * index / rate;
-        if time > Instant::now() {
-            sleep_until(time).await;
-        }
-        let submitters = submitters.clone();
-        requests.spawn(async move {
-            submitters
-                .request_contribution()
-                .await
-                .map(|()| time.elapsed())
-        });
-    }
-    let (results, elapsed) = (requests.join_all().await, start.elapsed());
-    let cpu_time = (read_cpu_time(pid)? - start_cpu_time) / request_count;
-    let mut latencies = Vec::from_iter(results.iter().flatten());
-    latencies.sort_unstable();
-    let get_percentile = |percent: usize| latencies.get(latencies.len() * percent / 100);
-    Ok(format!(
-        "{} of {request_count} sealed, {:.0}/s, {cpu_time:.0?} of CPU each, p50 {:.1?}, p99 {:.1?}{}",
-        latencies.len(),
-        latencies.len() as f64 / elapsed.as_secs_f64(),
-        get_percentile(50).context("no request succeeded")?,
-        get_percentile(99).context("no request succeeded")?,
-        (results.iter().find_map(|result| result.as_ref().err()))
-            .map_or(String::new(), |error| format!("; first error: {error}")),
-    ))
-}
-
 async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let positions_directory = directory.path().join("positions");
@@ -189,7 +263,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let options = ClusterOptions {
         settings: toml::from_str(r#"borrower_id_schemes.id.templates = ["b-#{1,18}"]"#)?,
         bank_count: BANK_COUNT,
-        group_count: GROUP_COUNT,
+        group_count: 1,
         positions_directory: arguments.positions.is_none().then_some(positions_directory),
         ..ClusterOptions::default()
     };
@@ -204,51 +278,58 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     cluster
         .start(Launcher::new(arguments.binary), TIMEOUT)
         .await?;
-    let mut contexts = Vec::new();
-    for bank in (1..BANK_COUNT).map(BankId) {
-        let node = NodeId::Agent(bank.into());
-        cluster.kill_process(node)?;
-        let file = ConfigFile::load(&cluster.get_process(node)?.config_file)?;
-        contexts.push((bank, NodeContext::open(file)?));
-    }
-    // The handshakes among these agents would delay the first requests in this process.
-    for (_, context) in &contexts {
-        context.network.open_channel(Channel::Agent).await;
-    }
+    let load_config = |node| ConfigFile::load(&cluster.get_process(node)?.config_file);
+    cluster.kill_process(NodeId::Ledger(REPLICA))?;
+    let context = NodeContext::open(load_config(NodeId::Ledger(REPLICA))?)?;
+    let pid = (cluster.get_pid(get_agent())).context("the agent has ended")?;
     sleep(SETTLING_TIME).await;
-    let submitters = Arc::new(Submitters {
-        contexts,
-        policy: Policy::new(PolicyFile::default())?,
-        row_count: arguments.row_count,
-    });
-    for is_after_crash in [false, true] {
-        if is_after_crash {
-            let start = Instant::now();
-            cluster.restart_process(get_agent())?;
-            cluster
-                .wait_until_process_ready(get_agent(), TIMEOUT)
-                .await?;
-            println!("ready {:.1?} after SIGKILL", start.elapsed());
-        }
-        let pid = cluster
-            .get_pid(get_agent())
-            .context("the agent has ended")?;
-        for &rate in &arguments.rates {
-            let run = measure_rate(submitters.clone(), pid, rate, arguments.seconds);
-            println!("offered {rate}/s: {}", tokio::spawn(run).await??);
-        }
+    let usage = Usage::read(pid)?;
+    sleep(Duration::from_secs(arguments.seconds.into())).await;
+    println!(
+        "idle, in each second: {}",
+        usage.describe_increase(pid, arguments.seconds)?
+    );
+    let mut submitters = Vec::new();
+    for bank in (1..BANK_COUNT).map(BankId) {
+        let identity_directory = load_config(NodeId::Agent(bank.into()))?
+            .config
+            .identity_directory;
+        let secret: RootSecret =
+            fs::read_to_string(identity_directory.join(ROOT_SECRET_FILE))?.parse()?;
+        submitters.push((bank, secret.clone(), BorrowerCipher::new(bank, &secret)));
     }
+    let mut leader = Leader {
+        context,
+        submitters,
+        policy: Policy::new(PolicyFile::default())?,
+        borrower_count: 2 * arguments.row_count,
+    };
+    let rates = arguments.rates.clone();
+    let runs = tokio::spawn(async move {
+        for rate in rates {
+            println!(
+                "offered {rate}/s: {}",
+                leader.measure_rate(pid, rate, arguments.seconds).await?
+            );
+        }
+        anyhow::Ok(())
+    });
+    runs.await??;
+    let start = Instant::now();
+    cluster.restart_process(get_agent())?;
+    (cluster.wait_until_process_ready(get_agent(), TIMEOUT)).await?;
+    println!("ready {:.1?} after SIGKILL", start.elapsed());
     cluster.stop().await;
     let data_directory = cluster.get_process(get_agent())?.data_directory;
-    let request_count = 2 * arguments.seconds * arguments.rates.iter().sum::<u32>();
+    let check_count = arguments.seconds * arguments.rates.iter().sum::<u32>();
     for name in ["journal", "journal/index"] {
         let entries = walkdir::WalkDir::new(data_directory.join(name)).into_iter();
         let byte_count: u64 = (entries.flatten().flat_map(|entry| entry.metadata()))
             .map(|metadata| metadata.len())
             .sum();
         println!(
-            "{name}: {} bytes per request",
-            byte_count / u64::from(request_count)
+            "{name}: {} bytes per check",
+            byte_count / u64::from(check_count)
         );
     }
     Ok(())
@@ -265,12 +346,9 @@ fn main() -> Result<()> {
     let core_count = arguments.core_count;
     let allowed_cores = sched_getaffinity(None)?;
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core)));
-    ensure!(
-        cores.len() > core_count,
-        "needs more than {core_count} cores"
-    );
+    ensure!(cores.len() >= core_count, "needs {core_count} cores");
     // The runtime's threads inherit the first affinity, and the cluster's processes the second.
-    pin_thread(&cores[core_count..])?;
+    pin_thread(&cores[core_count.min(cores.len() - 1)..])?;
     let runtime = tokio::runtime::Runtime::new()?;
     pin_thread(&cores[..core_count])?;
     runtime.block_on(run_benchmark(arguments))
