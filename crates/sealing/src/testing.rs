@@ -1,6 +1,7 @@
 //! A cluster description with all of its secrets, for tests and simulators.
 
 mod batch;
+mod borrower;
 mod dishonest;
 mod group;
 

@@ -89,6 +89,8 @@ pub struct TestWorld {
     pub started_at: Instant,
     /// The network of bank 1, and its inbox without the probes.
     pub peer: (Network, mpsc::UnboundedReceiver<Incoming>),
+    /// The network of the leader.
+    pub replica_network: Network,
     /// Whether bank 1 has received an `AgentRequest::Probe`.
     pub is_peer_probed: Arc<AtomicBool>,
     /// Banks 0 to 4 operate group 0, which is always available, and the others group 1.
@@ -151,6 +153,7 @@ impl TestWorld {
             shard: ShardId(0),
             replica: 0,
         }));
+        let replica_network = replica.0.clone();
         let is_group_1_available = Arc::new(AtomicBool::new(false));
         let topology = context.topology.borrow().clone();
         let banks = topology.banks.keys().copied().collect();
@@ -192,6 +195,7 @@ impl TestWorld {
             policy,
             started_at,
             peer: (peer_network, peer_requests),
+            replica_network,
             is_peer_probed,
             is_group_1_available,
             ledger_calls,

@@ -214,7 +214,12 @@ impl Journal {
         request: ExchangeMessage,
     ) -> Result<ExchangeMessage> {
         self.apply_message(sibling_index, request)?;
-        self.build_message(sibling_index)
+        let response = self.build_message(sibling_index)?;
+        // Otherwise this agent's next request would have no page, and its charges would wait for a second one.
+        if let Some(page) = &response.page {
+            self.sibling_cursors.insert(sibling_index, Some(page.end));
+        }
+        Ok(response)
     }
 
     /// Applies the `response`. Returns whether the exchange was complete; otherwise another one continues it.

@@ -1,0 +1,197 @@
+//! One unit buys one verdict.
+
+use bulwark_messages::{
+    agent_api::ContributionFailureReason::LedgerUnavailable, ledger_api::ContributionUse::*,
+};
+use bulwark_types::ids::BankId;
+use tokio::time::{Instant, sleep};
+
+use crate::support::{Answer::*, *};
+
+#[tokio::test(start_paused = true)]
+async fn budget_belongs_to_a_submitter_and_a_borrower_in_any_spelling() {
+    let (agent, start) = (TestAgent::start(), Instant::now());
+    let checks = Vec::from_iter((0..12).map(|job| agent.build_check(1, job)));
+    let request = agent.build_request(&checks, |index, row, ids| {
+        row.submitter = BankId(index as u16 / 4);
+        ids.fill(["b-1", "B-1"][index % 2].into());
+    });
+    let limited = [Contributed, Contributed, Contributed, EXHAUSTED];
+    assert_eq!(
+        agent.request_answers(&checks, &request).await,
+        [[Contributed; 4], limited, limited].concat()
+    );
+    assert_eq!(start.elapsed(), SYNC_TIME);
+    assert_eq!(
+        agent.list_audit_outcomes()[6..9],
+        ["contributed", "budget_exhausted", "contributed"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_cost_neither_a_unit_nor_a_call_until_the_ledger_may_have_forgotten_the_job() {
+    let mut agent = TestAgent::start();
+    for (has_forgotten, expected_count) in [(false, 10), (true, 2)] {
+        let (start, mut answers) = (Instant::now(), Vec::new());
+        for _ in 0..10 {
+            if has_forgotten {
+                agent.complete_since = agent.get_time();
+            }
+            answers.extend(agent.collect_rows(&[agent.build_check(1, 1)]).await);
+        }
+        let mut expected = [EXHAUSTED; 10];
+        expected[..expected_count].fill(Contributed);
+        assert_eq!(
+            (answers, start.elapsed()),
+            (expected.into(), 10 * SYNC_TIME)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_attempt_costs_one_unit_however_often_it_is_collected() {
+    let agent = TestAgent::start();
+    let check = agent.build_check(1, 1);
+    for attempt in [0, 0, 1, 1, 0] {
+        assert_eq!(
+            agent.collect_rows(&[check.with_attempt(attempt)]).await,
+            [Contributed]
+        );
+    }
+    let checks = [2, 3].map(|job| agent.build_check(1, job));
+    assert_eq!(agent.collect_rows(&checks).await, [Contributed, EXHAUSTED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn same_row_costs_another_unit_after_each_recovery() {
+    let mut agent = TestAgent::start();
+    let check = agent.build_check(1, 1);
+    for expected in [Contributed, Contributed, Contributed, EXHAUSTED] {
+        agent.recovery_id += 1;
+        assert_eq!(agent.collect_rows(&[check]).await, [expected]);
+    }
+    assert_eq!(
+        agent.collect_rows(&[check.with_attempt(1)]).await,
+        [EXHAUSTED]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_charged_job_exceeds_the_limit_and_the_excess_delays_later_units() {
+    let mut agent = TestAgent::start();
+    let [first, ..] = agent.exhaust_budget(1, 1).await;
+    let uncharged_checks = [agent.build_check(1, 4), agent.build_check(1, 1)];
+    assert_eq!(
+        agent
+            .collect_rows(&uncharged_checks.map(|check| check.with_attempt(1)))
+            .await,
+        [EXHAUSTED; 2]
+    );
+    assert_eq!(
+        agent
+            .collect_rows(&[1, 2].map(|attempt| first.with_attempt(attempt)))
+            .await,
+        [Contributed; 2]
+    );
+    agent.uses = [(1, 0), (1, 1), (1, 2), (2, 0), (3, 0)]
+        .map(|key| (key, PossiblyUsed))
+        .into();
+    for expected in [EXHAUSTED, EXHAUSTED, Contributed] {
+        sleep(UNIT_TIME).await;
+        assert_eq!(
+            agent
+                .collect_deferred_rows(&[agent.build_check(1, 5)])
+                .await,
+            [expected]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_proof_that_an_attempt_was_never_leased_returns_its_unit() {
+    let mut agent = TestAgent::start();
+    let checks = [(1, 0), (1, 1), (2, 0)]
+        .map(|(job, attempt)| agent.build_check(1, job).with_attempt(attempt));
+    assert_eq!(agent.collect_rows(&checks).await, [Contributed; 3]);
+    sleep(TIMEOUT).await;
+    // The ledger is asked only about jobs past their deadlines, and only until it has decided.
+    for (job, uses, expected) in [
+        (
+            5,
+            vec![((1, 0), PossiblyUsed), ((1, 1), Pending), ((2, 0), Pending)],
+            EXHAUSTED,
+        ),
+        (5, vec![((1, 1), Unused), ((2, 0), Pending)], Contributed),
+        (6, vec![((2, 0), PossiblyUsed)], EXHAUSTED),
+        (6, vec![], EXHAUSTED),
+    ] {
+        agent.uses = uses.into_iter().collect();
+        assert_eq!(
+            agent
+                .collect_deferred_rows(&[agent.build_check(1, job)])
+                .await,
+            [expected]
+        );
+        let spans = agent.asked_spans.take();
+        assert_eq!(spans.len(), agent.uses.len());
+        assert!(
+            spans
+                .iter()
+                .all(|span| span.last_deadline == checks[0].deadline)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_unit_returns_once_the_ledger_may_have_forgotten_its_job() {
+    let mut agent = TestAgent::start();
+    agent.exhaust_budget(1, 1).await;
+    sleep(TIMEOUT).await;
+    agent.uses = [1, 2, 3].map(|job| ((job, 0), Unused)).into();
+    agent.complete_since = agent.get_time();
+    assert_eq!(
+        agent
+            .collect_deferred_rows(&[agent.build_check(1, 4)])
+            .await,
+        [EXHAUSTED]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn refund_delays_neither_a_new_row_nor_another_refund_nor_the_heartbeats() {
+    let mut agent = TestAgent::start();
+    for borrower in [1, 2, 3] {
+        agent.exhaust_budget(borrower.into(), 10 * borrower).await;
+    }
+    sleep(TIMEOUT).await;
+    agent.uses = (20..33).map(|job| ((job, 0), Unused)).collect();
+    let checks = [1, 2, 3, 4].map(|number| agent.build_check(number.into(), number));
+    let start = Instant::now();
+    assert_eq!(
+        agent.collect_rows(&checks).await,
+        [Deferred, Deferred, Deferred, Contributed]
+    );
+    assert_eq!(start.elapsed(), SYNC_TIME);
+    assert_eq!(
+        agent.collect_deferred_rows(&checks[..3]).await,
+        [Deferred, Contributed, Contributed]
+    );
+    assert!(start.elapsed() < 3 * LEDGER_ROUND_TRIP);
+    let measure_delay = async {
+        sleep(LEDGER_TIMEOUT / 2).await;
+        agent.contributor.delay_meter.get_delay_ms(Instant::now())
+    };
+    assert_eq!(
+        tokio::join!(agent.collect_deferred_rows(&checks[..1]), measure_delay),
+        (vec![Refused(LedgerUnavailable)], 0)
+    );
+    assert_eq!(
+        agent.list_audit_outcomes()[9..],
+        [
+            "contributed",
+            "contributed",
+            "contributed",
+            "ledger_unavailable"
+        ]
+    );
+}

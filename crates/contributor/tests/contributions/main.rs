@@ -1,0 +1,8 @@
+//! A contributor with a real journal, a scripted ledger and paused time.
+
+#![allow(clippy::unwrap_used)]
+
+mod budget;
+mod rows;
+mod siblings;
+mod support;
