@@ -1,7 +1,7 @@
 //! Measures the cryptography of batches of checks of 60 banks under the default policy, in one thread.
 //! Every verdict is checked. Each figure is the median of its repetitions, in microseconds.
 //!
-//! Usage: `batch_cost [--records] [--avx2] [ROW_COUNT...]`
+//! Usage: `sealing_cost [--records] [--avx2] [ROW_COUNT...]`
 
 use std::{
     array,
