@@ -107,17 +107,17 @@ impl Agent {
         (link.unanswered_since.map_or(since, |time| time.min(since))).add_ms(SILENCE_MS)
     }
 
-    pub fn is_unresponsive(&self, asked_at: Timestamp, now: Timestamp) -> bool {
-        self.is_unreachable(now) || now >= self.get_silence_time(asked_at)
+    pub fn is_silent(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+        now >= self.get_silence_time(asked_at)
     }
 
-    /// Returns whether the agent's delay is a queue, which less load would shorten. Its heartbeats, whose
-    /// figure is up to two intervals old, pass no such queue.
-    pub fn has_queue(&self, now: Timestamp) -> bool {
+    /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten. The heartbeats,
+    /// whose figure is up to two intervals old, pass no such queue.
+    pub fn has_queue(&self, asked_at: Timestamp) -> bool {
         let explained_ms = u64::from(self.status.delay_ms) * 5 / 4 + 2 * HEARTBEAT_INTERVAL_MS;
-        let age_ms = now.get_ms_since(self.get_link(Path::Direct).responded_at);
+        let has_progressed = self.get_link(Path::Direct).responded_at > asked_at;
         (self.status.is_saturated && !self.is_late())
-            || (self.latency_ms > explained_ms && age_ms < self.latency_ms)
+            || (self.latency_ms > explained_ms && has_progressed)
     }
 
     /// Returns how long the agent takes at least. One that has just contributed in less than its
@@ -140,7 +140,7 @@ impl Agent {
     ) -> Option<Timestamp> {
         if self.is_unreachable(now) {
             Some(now)
-        } else if is_delay_shared || self.has_queue(now) {
+        } else if is_delay_shared || self.has_queue(asked_at) {
             None
         } else if self.is_late() {
             Some(

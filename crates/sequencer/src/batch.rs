@@ -24,7 +24,7 @@ use crate::{
     row::Row,
     sequencer_metrics::Metrics,
     source::{Call, CallConditions, Source},
-    timing::{LEASE_DELAY_MS, RECHECK_INTERVAL_MS, SILENCE_MS},
+    timing::{LATE_RESPONSE_MS, LEASE_DELAY_MS, RECHECK_INTERVAL_MS},
     vote::list_failed_rows,
 };
 
@@ -262,13 +262,12 @@ impl Batch {
         [frame.clone(), wire::encode(&keys)]
     }
 
-    /// Returns how long a row of `call` can use its response. A later one still shows that the agent runs.
     pub fn compute_timeout_ms(&self, call: &Call) -> u64 {
         let ends = call
             .rows
             .iter()
             .map(|index| self.entries[index].wait.extended_end);
-        ends.max().unwrap_or_default().get_ms_since(call.sent_at) + SILENCE_MS
+        ends.max().unwrap_or_default().get_ms_since(call.sent_at) + LATE_RESPONSE_MS
     }
 
     /// Applies the `vote` that answers `call`, or the failure of that call.

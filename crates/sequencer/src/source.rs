@@ -350,7 +350,8 @@ impl Source {
                 absence.known_delay_ms = absence.known_delay_ms.min(exchange.known_delay_ms);
                 absence.delay_ms = absence.delay_ms.min(agent.status.delay_ms.into());
                 absence.is_busy |= !agent.is_unreachable(now)
-                    && (agent.has_queue(now) || is_overload_cause(agent));
+                    && (agent.has_queue(exchange.asked_at.unwrap_or(now))
+                        || is_overload_cause(agent));
             }
             if failure.is_none() {
                 absence.has_all_answers = false;
@@ -364,5 +365,7 @@ impl Source {
 }
 
 fn is_stalled(exchange: &Exchange, agent: &Agent, now: Timestamp) -> bool {
-    agent.is_late() || agent.is_unresponsive(exchange.asked_at.unwrap_or(now), now)
+    let asked_at = exchange.asked_at.unwrap_or(now);
+    agent.is_unreachable(now)
+        || ((agent.is_late() || agent.is_silent(asked_at, now)) && !agent.has_queue(asked_at))
 }

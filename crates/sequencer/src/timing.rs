@@ -11,6 +11,8 @@ pub const RETRY_DELAY_MS: u64 = 40;
 pub const ENVELOPE_TIMEOUT_MS: u64 = 1000;
 /// An agent without any response for this long is silent.
 pub(crate) const SILENCE_MS: u64 = SILENT_BANK_MS;
+/// A call stays open this long after its rows' end, since a late response tells a queue from an outage.
+pub(crate) const LATE_RESPONSE_MS: u64 = 10_000;
 /// How often a waiting batch looks at the agents' delays.
 pub(crate) const RECHECK_INTERVAL_MS: u64 = 50;
 

@@ -1,0 +1,153 @@
+//! A bank's further agents, and the path through a follower.
+
+use bulwark_sequencer::{Route, Row, RowError};
+use bulwark_types::{
+    batch::InputKind,
+    book::{BookClaim, BookRecord, NewestBook},
+    ids::{AgentId, BankId},
+    time::Timestamp,
+};
+
+use crate::world::*;
+
+fn measure_complete_check_ms(world: &mut World) -> u64 {
+    let (duration_ms, result) = world.run_check();
+    assert_eq!(list_missing_banks(result), []);
+    duration_ms
+}
+
+#[test]
+fn silent_agent_is_hedged_then_bypassed_and_then_asked_again() {
+    let mut world = World::new(2, 1);
+    measure_complete_check_ms(&mut world);
+    world.script = Box::new(|exchange| {
+        if exchange.agent == LENDER.into() && exchange.time_ms < 3000 {
+            exchange.latency_ms = None;
+        }
+    });
+    assert_eq!(
+        measure_complete_check_ms(&mut world),
+        50 + 3 * LATENCY_MS + LATENCY_MS
+    );
+    assert_eq!(measure_complete_check_ms(&mut world), LATENCY_MS);
+    world.run_until(3200);
+    measure_complete_check_ms(&mut world);
+    let exchanges = world
+        .exchanges
+        .iter()
+        .filter(|exchange| exchange.agent.bank == LENDER);
+    assert_eq!(
+        Vec::from_iter(exchanges.map(|exchange| exchange.agent.index)),
+        [0, 0, 1, 1, 0]
+    );
+}
+
+#[test]
+fn delay_that_all_banks_share_adds_no_call() {
+    let mut world = World::new(2, 1);
+    world.script = Box::new(|exchange| exchange.latency_ms = Some(900));
+    assert_eq!(measure_complete_check_ms(&mut world), 900);
+    assert_eq!(world.exchanges.len(), usize::from(BANK_COUNT) + 1);
+}
+
+#[test]
+fn sibling_seals_the_application_of_a_submitting_agent_that_has_died() {
+    let mut world = World::new(2, 1);
+    world.script = Box::new(|exchange| {
+        exchange.is_connected = exchange.agent
+            != AgentId {
+                bank: SUBMITTER,
+                index: 1,
+            }
+    });
+    let (duration_ms, result) = world.run_row(Row {
+        agent_index: 1,
+        ..world.build_row(SUBMITTER, &[], TIMEOUT_MS)
+    });
+    assert_eq!(
+        (duration_ms, list_missing_banks(result)),
+        (2 * LATENCY_MS, vec![])
+    );
+    let first = world
+        .exchanges
+        .iter()
+        .find(|exchange| exchange.kind == InputKind::Applications);
+    assert_eq!(first.unwrap().agent.index, 1);
+}
+
+#[test]
+fn restarting_agent_gets_calls_at_a_fixed_rate_and_then_answers_all_batches() {
+    let mut world = World::new(1, 20);
+    world.script = Box::new(|exchange| {
+        exchange.is_connected = exchange.agent.bank != LENDER || exchange.time_ms >= 1000
+    });
+    for time_ms in (0..1000).step_by(10) {
+        world.run_until(time_ms);
+        world.submit_check();
+    }
+    assert!(world.count_calls(|exchange| exchange.agent.bank == LENDER) <= 2 * 30);
+    world.run_until_answered();
+    assert!(world.time_ms <= 1100);
+    world
+        .answers
+        .into_values()
+        .for_each(|answer| assert_eq!(list_missing_banks(answer.result), []));
+}
+
+#[test]
+fn banks_that_are_cut_from_the_leader_contribute_through_a_follower() {
+    let is_cut = |bank: BankId| (1..=7).contains(&bank.0);
+    let mut world = World::new(1, 4);
+    world.script = Box::new(move |exchange| {
+        let is_usable = matches!(exchange.route, Route::Relayed(number) if number % 4 == 2);
+        if is_cut(exchange.agent.bank) && !is_usable {
+            exchange.latency_ms = None;
+        }
+    });
+    world.get_status =
+        Box::new(move |agent, time_ms| build_status(if is_cut(agent.bank) { time_ms } else { 0 }));
+    for time_ms in (0..5000).step_by(50) {
+        world.run_until(time_ms);
+        world.submit_check();
+    }
+    world.run_until_answered();
+    assert!(measure_complete_check_ms(&mut world) <= 3 * LATENCY_MS);
+    world
+        .answers
+        .into_values()
+        .for_each(|answer| assert_eq!(list_missing_banks(answer.result), []));
+}
+
+#[test]
+fn vote_from_an_outdated_book_never_counts() {
+    const fn build_claim(as_of_ms: u64) -> BookClaim {
+        BookClaim {
+            as_of: Timestamp(as_of_ms),
+            digest: [0; 6],
+        }
+    }
+    let mut world = World::new(1, 1);
+    world.view.banks.get_mut(&LENDER).unwrap().book = BookRecord {
+        newest: Some(NewestBook {
+            claim: build_claim(2),
+            key_id: 0,
+        }),
+        history: Some(0),
+        is_confirmed: true,
+        ..BookRecord::default()
+    };
+    world.script = Box::new(|exchange| {
+        if exchange.agent.bank == LENDER {
+            exchange.edit_vote = match exchange.time_ms < 2400 {
+                true => |vote| vote.book_claim = Some(build_claim(1)),
+                false => |vote| vote.book_claim = Some(build_claim(2)),
+            };
+        }
+    });
+    assert_eq!(world.run_check().1, Err(RowError::OutdatedBook(LENDER)));
+    assert!((2400 - world.time_ms..300).contains(&measure_complete_check_ms(&mut world)));
+    assert_eq!(
+        world.count_calls(|exchange| exchange.asks_positions(SUBMITTER)),
+        2
+    );
+}

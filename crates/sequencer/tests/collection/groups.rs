@@ -1,0 +1,108 @@
+//! Which group a row gets.
+
+use bulwark_messages::{agent_api::ContributionFailureReason as Reason, batch_api::RowFailure};
+use bulwark_sequencer::RowError;
+use bulwark_types::{
+    batch::InputKind,
+    ids::{BankId, GroupId},
+};
+
+use crate::world::*;
+
+fn refuse_groups(world: &mut World, is_unusable: fn(&Exchange, u16) -> bool) {
+    world.script = Box::new(move |exchange| {
+        if is_unusable(exchange, exchange.header.group.0) {
+            exchange.fail_all_rows(RowFailure::UnusableGroup(build_cause(
+                Reason::InvalidCandidates,
+            )));
+        }
+    });
+}
+
+fn assert_group(world: &mut World, expected_index: u16) {
+    for _ in 0..4 {
+        let header = world.run_check().1.unwrap();
+        assert_eq!(
+            (header.candidates[0], header.contributors.len()),
+            (GroupId(expected_index), BANK_COUNT.into())
+        );
+    }
+}
+
+#[test]
+fn submitter_gets_its_own_group_only_while_no_other_is_available() {
+    let mut world = World::new(1, 2);
+    world.view.groups[0].facts.operators[3] = SUBMITTER;
+    assert_group(&mut world, 1);
+    world.view.groups[1].facts.is_available = false;
+    assert_group(&mut world, 0);
+    world.view.groups[1].facts.is_available = true;
+    world.view.groups[1].facts.is_draining = true;
+    assert_group(&mut world, 0);
+}
+
+#[test]
+fn submitter_cannot_reach_its_own_group_by_refusing_the_others() {
+    let mut world = World::new(1, 3);
+    world.view.groups[0].facts.operators[3] = SUBMITTER;
+    refuse_groups(&mut world, |exchange, group| {
+        exchange.kind == InputKind::Applications && group != 0
+    });
+    assert_eq!(world.run_check().1, Err(RowError::NoEvaluators));
+}
+
+#[test]
+fn submitter_cannot_omit_a_bank_by_refusing_the_groups_that_it_can_use() {
+    let mut world = World::new(1, 2);
+    refuse_groups(&mut world, |exchange, group| match group {
+        0 => exchange.agent.bank == LENDER,
+        _ => exchange.kind == InputKind::Applications,
+    });
+    assert_eq!(world.run_check().1, Err(RowError::NoEvaluators));
+}
+
+#[test]
+fn rows_avoid_the_groups_that_a_bank_cannot_use() {
+    let mut world = World::new(1, 3);
+    refuse_groups(&mut world, |exchange, group| {
+        exchange.agent.bank == LENDER && group != 2
+    });
+    assert_group(&mut world, 2);
+    assert_eq!(
+        world.count_calls(|exchange| !exchange.failures.is_empty()),
+        2
+    );
+}
+
+#[test]
+fn bank_that_can_use_no_group_is_missing_until_it_can() {
+    let mut world = World::new(1, 3);
+    refuse_groups(&mut world, |exchange, _| exchange.agent.bank == LENDER);
+    for expected_ms in [3 * LATENCY_MS, LATENCY_MS] {
+        let (duration_ms, result) = world.run_check();
+        assert_eq!(
+            (duration_ms, list_missing_banks(result)),
+            (expected_ms, vec![LENDER])
+        );
+    }
+    refuse_groups(&mut world, |_, _| false);
+    assert_eq!(list_missing_banks(world.run_check().1), []);
+}
+
+#[test]
+fn row_needs_three_live_members_that_read_all_inputs_and_have_the_policy() {
+    let mut world = World::new(1, 2);
+    world.view.groups[0].facts.live_mask = 0b01111;
+    world.script = Box::new(|exchange| match exchange.agent.bank {
+        BankId(1) => exchange.edit_vote = |vote| vote.reader_mask = 0b11110,
+        BankId(2) => exchange.edit_vote = |vote| vote.reader_mask = 0b11101,
+        _ => {}
+    });
+    assert_group(&mut world, 1);
+    world.view.groups[1]
+        .facts
+        .policy_masks
+        .values_mut()
+        .for_each(|mask| *mask = 0b01111);
+    assert_eq!(world.run_check().1, Err(RowError::NoEvaluators));
+}
