@@ -500,13 +500,12 @@ fn compute_next_coefficient(
 #[inline(always)]
 fn evaluate_polynomial<const DEGREE: usize>(value: Fp2) -> Fp2 {
     if DEGREE == 2 {
-        return value.square_limbs() - value;
+        return value.multiply_limbs(value + -Fp::ONE);
     }
-    // The roots `k` and `7 - k` give one factor that is linear in `t`. The four factors have the roots
-    // 7, 1, -3 and -5, and the product `(t^2 - 21)^2 - 64 * t - 336`.
-    let t = (value + -Fp::new(7).halve()).square_limbs() + -Fp::new(21).halve().halve();
-    let linear_term = Fp2([t.0[0].shift_left(6), t.0[1].shift_left(6)]);
-    (t.square_limbs() + -Fp::new(21)).square_limbs() - linear_term + -Fp::new(336)
+    // The roots `k` and `7 - k` give the factor `outer + k * (7 - k)`.
+    let outer = value.multiply_limbs(value + -Fp::new(7));
+    let low = outer.multiply_limbs(outer + Fp::new(6));
+    low.multiply_limbs((outer + Fp::new(10)).multiply_limbs(outer + Fp::new(12)))
 }
 
 /// Returns the sum of each weight times the polynomial of `DEGREE` at its value.

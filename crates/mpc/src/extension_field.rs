@@ -31,13 +31,6 @@ impl Fp2 {
         ])
     }
 
-    /// Squares with half the products of [`Self::multiply_limbs`].
-    #[inline(always)]
-    pub fn square_limbs(self) -> Self {
-        let [a, b] = self.0;
-        Self([(a + b).multiply_limbs(a - b), (a + a).multiply_limbs(b)])
-    }
-
     /// Iterates over the elements that consecutive pairs of `coordinates` form.
     pub fn read_all(
         coordinates: &[Fp],
