@@ -96,7 +96,7 @@ Two models that wrote none of it looked for counterexamples: one to [privacy](ba
 | R1: the first draft wrapped under an unauthenticated key of the agent, so a bank could copy another's envelope | Both banks' static keys. The pad covers both banks, the job ID and the ciphertext's hash. The row's immutable fields are associated data. |
 | F4: stale keys | A wrapped key names the keys that it used. `UnknownKey` gives 503, or makes an isolated bank missing. `EncryptedRequest` names its secret's version. |
 | R2, F5: a book switch between vote and commit | The lease's command carries the book check, which the state machine applies to each row, also when collecting again. |
-| R4: records can be inconsistent | The consistency round stays for inputs without a seed table. It covers the used amounts and flags, and the whole proof. |
+| R4: records can be inconsistent | An input without a seed table has [a degree proof](batch-degree-proof.md) of all its sharings, in place of the consistency round. |
 | The proof | `γ` and `r` hash the whole input and nothing of a lease. A flagged row has valid digits. Each row has its own validity triple. |
 | F9: a rejected row is opened | Only a `CommittedLease`, or the leader's `Commit`, permits an opening. |
 | F6: one input stalls a lease | Plans, round messages and releases name their rows. Members start with the rows whose inputs they have verified. |

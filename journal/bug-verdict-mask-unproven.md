@@ -15,3 +15,5 @@ The effect is small. Both plans open the same values under every triple, the ope
 `verdict_key` verifies its receipt.
 
 **Test.** `any_three_members_use_the_same_verdict_mask` in `crates/protocol/src/sealing/tests/known_bugs.rs` is expected to fail.
+
+**In batches** the degree proof [covers the mask](batch-degree-proof.md), so only single jobs have this bug.
