@@ -1,4 +1,4 @@
-//! Banks and groups that speak the ledger's protocol and do no other work.
+//! Banks that speak the ledger's protocol and do no other work.
 
 use std::{
     collections::HashMap,
@@ -11,36 +11,35 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bulwark_deploy::LocalCluster;
-use bulwark_ledger::testing::{
-    apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
-};
+use bulwark_ledger::testing::{build_callback_poll, build_job_id};
 use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, CallbackId, GroupRequest, GroupResponse, JobRecord, JobState,
-    LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
+    BankRequest, BankResponse, CallbackId, JobRecord, JobState, LedgerRequest, LedgerResponse,
+    MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
 };
-use bulwark_node::{ConfigFile, NodeContext};
-use bulwark_transport::LedgerClient;
+use bulwark_transport::{Inbox, LedgerClient};
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{BankId, FencingToken, GroupId, JobId, NodeId, ShardId, WorkerId},
-    job::Job,
+    ids::{BankId, GroupId, JobId, NodeId},
     time::Timestamp,
+    wire,
 };
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
-use crate::signer::Signer;
+use crate::{
+    banks::{answer_collection, build_submission},
+    groups::{GROUP_COUNT, start_group},
+    nodes::{REQUEST_TIMEOUT, WAIT_MS, connect_node, spawn_checked},
+};
 
 pub const BANK_COUNT: u16 = 60;
-pub const GROUP_COUNT: u16 = 20;
 /// Has no callback poller, so its outbox accumulates.
 const BACKLOG_BANK: BankId = BankId(BANK_COUNT - 1);
-const WAIT_MS: u32 = 10_000;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const TIMEOUT_MS: u32 = 3000;
 /// Shorter than the agent's, so that each phase includes its acknowledgements.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -49,7 +48,6 @@ pub struct Phase {
     pub job_count: u64,
     pub rate: Option<f64>,
     pub concurrency: usize,
-    pub input_bytes: usize,
     pub uses_long_poll: bool,
 }
 
@@ -61,81 +59,11 @@ pub struct Load {
     refusal_count: AtomicU64,
 }
 
-fn connect_node(cluster: &LocalCluster, node: NodeId) -> Result<LedgerClient> {
-    let context = NodeContext::open(ConfigFile::load(&cluster.get_process(node)?.config_file)?)?;
-    Ok(LedgerClient::new(context.network, ShardId(0)))
-}
-
-async fn call_as_worker(client: &LedgerClient, request: GroupRequest) -> Result<GroupResponse> {
-    match client
-        .request(LedgerRequest::Group(request), REQUEST_TIMEOUT)
-        .await?
-        .response
-    {
-        LedgerResponse::Group(response) => Ok(response),
-        response => bail!("unexpected {response:?}"),
+async fn send_votes(mut inbox: Inbox) -> Result<()> {
+    while let Some(incoming) = inbox.recv().await {
+        let response = answer_collection(wire::decode(&incoming.payload)?);
+        incoming.responder.respond(wire::encode(&response));
     }
-}
-
-fn spawn_checked(task: impl Future<Output = Result<()>> + Send + 'static) {
-    tokio::spawn(async { task.await.unwrap_or_else(|error| eprintln!("{error:#}")) });
-}
-
-/// Completes each lease at once, with one report in flight.
-async fn start_group(client: LedgerClient, signer: Signer) -> Result<()> {
-    call_as_worker(&client, GroupRequest::RegisterKey(signer.get_group_key())).await?;
-    call_as_worker(
-        &client,
-        GroupRequest::ClaimCoordinator {
-            previous_term: 0,
-            incarnation: 1,
-        },
-    )
-    .await?;
-    let (sender, mut completions) = mpsc::channel(MAX_BATCH_COUNT);
-    let (poller, signer) = (client.clone(), Arc::new(signer));
-    spawn_checked(async move {
-        let mut after_token = FencingToken(0);
-        loop {
-            let request = GroupRequest::PollLeases {
-                term: 1,
-                after_token,
-                wait_ms: WAIT_MS,
-            };
-            let leases = match call_as_worker(&poller, request).await? {
-                GroupResponse::Leases(polled) if polled.previous_token == after_token => {
-                    polled.leases
-                }
-                GroupResponse::Leases(_) => bail!("a response to a poll was lost"),
-                _ => bail!("the coordinator's term ended"),
-            };
-            for lease in leases {
-                after_token = lease.token;
-                let (client, signer, sender) = (poller.clone(), signer.clone(), sender.clone());
-                spawn_checked(async move {
-                    let request = GroupRequest::FetchInputs(lease.job);
-                    let GroupResponse::Inputs(_, job) = call_as_worker(&client, request).await?
-                    else {
-                        bail!("the response to a fetch has no inputs");
-                    };
-                    Ok(sender
-                        .send(signer.complete_lease(&lease.replace_job(job)))
-                        .await?)
-                });
-            }
-        }
-    });
-    spawn_checked(async move {
-        for sequence in 0.. {
-            let mut report = build_report(1, sequence, 1 << 50, 1024);
-            let batch = completions.recv_many(&mut report.completions, MAX_BATCH_COUNT);
-            timeout(Duration::from_millis(REPORT_INTERVAL_MS), batch)
-                .await
-                .ok();
-            call_as_worker(&client, GroupRequest::Report(report)).await?;
-        }
-        Ok(())
-    });
     Ok(())
 }
 
@@ -186,16 +114,13 @@ fn check_completion(record: &JobRecord) -> Result<()> {
 impl Load {
     pub async fn start(cluster: &LocalCluster, retained_count: u64) -> Result<Arc<Self>> {
         for group in (0..GROUP_COUNT).map(GroupId) {
-            for member in [1, 2] {
-                let client = connect_node(cluster, NodeId::Worker(WorkerId { group, member }))?;
-                let key = Signer::new(group.0 as u8).get_group_key();
-                call_as_worker(&client, GroupRequest::RegisterKey(key)).await?;
-            }
-            let client = connect_node(cluster, NodeId::Worker(WorkerId { group, member: 0 }))?;
-            start_group(client, Signer::new(group.0 as u8)).await?;
+            start_group(cluster, group).await?;
         }
-        let banks =
-            (0..BANK_COUNT).map(|bank| connect_node(cluster, NodeId::Agent(BankId(bank).into())));
+        let banks = (0..BANK_COUNT).map(|bank| {
+            let (client, inbox) = connect_node(cluster, NodeId::Agent(BankId(bank).into()))?;
+            spawn_checked(send_votes(inbox));
+            Ok(client)
+        });
         let load = Arc::new(Self {
             banks: banks.collect::<Result<_>>()?,
             callbacks: Mutex::default(),
@@ -270,23 +195,16 @@ impl Load {
     }
 
     /// Repeats a refused submission, so that every job runs.
-    async fn submit_job(&self, number: u64, bank: BankId, input_bytes: usize) -> Result<()> {
-        let candidates =
-            [number, number + 7].map(|group| GroupId((group % u64::from(GROUP_COUNT)) as u16));
+    async fn submit_job(&self, number: u64, bank: BankId) -> Result<()> {
         loop {
-            let deadline = Timestamp::from(SystemTime::now()).add_ms(30_000);
-            let job: Arc<Job> =
-                apply_default_policy(build_job(number, bank, &candidates, deadline, input_bytes))
-                    .into();
-            let reply = self.banks[usize::from(bank.0)].submit_job(
-                job,
-                0,
-                Default::default(),
-                REQUEST_TIMEOUT,
-            );
-            match reply.await?.response {
-                LedgerResponse::Bank(BankResponse::Job(_)) => return Ok(()),
-                LedgerResponse::Bank(BankResponse::Overloaded { retry_after_ms }) => {
+            let now = Timestamp::from(SystemTime::now());
+            let submission = build_submission(number, bank, BANK_COUNT, now, TIMEOUT_MS);
+            match self
+                .call_as_bank(bank, BankRequest::SubmitCheck(submission))
+                .await?
+            {
+                BankResponse::Job(_) => return Ok(()),
+                BankResponse::Overloaded { retry_after_ms } => {
                     self.refusal_count.fetch_add(1, Relaxed);
                     sleep(Duration::from_millis(retry_after_ms.into())).await;
                 }
@@ -311,8 +229,7 @@ impl Load {
     async fn run_job(self: Arc<Self>, number: u64, phase: Phase) -> Result<()> {
         let (waiter, callback) = oneshot::channel();
         self.callbacks.lock().insert(build_job_id(number), waiter);
-        self.submit_job(number, select_bank(number), phase.input_bytes)
-            .await?;
+        self.submit_job(number, select_bank(number)).await?;
         if phase.uses_long_poll {
             self.read_completed_job(number, select_bank(number)).await?;
         }
@@ -361,7 +278,7 @@ impl Load {
         let run_job = move |index| {
             let load = load.clone();
             async move {
-                load.submit_job(first + index, BACKLOG_BANK, 0).await?;
+                load.submit_job(first + index, BACKLOG_BANK).await?;
                 load.read_completed_job(first + index, BACKLOG_BANK).await
             }
         };

@@ -1,9 +1,13 @@
 //! Measures one ledger shard alone: five `bulwark node` processes, with TLS and fsync, under 60
-//! synthetic banks and 20 synthetic groups. Every completion has a real Ed25519 signature, which the
-//! leader verifies. The `bulwark` binary is taken from `PATH`.
+//! synthetic banks and 20 synthetic groups. Every check asks all banks, and has a real Ed25519
+//! signature, which the leader verifies. The `bulwark` binary is taken from `PATH`.
 
+#[path = "../../tests/shard/support/banks.rs"]
+mod banks;
+mod groups;
 mod load;
 mod measure;
+mod nodes;
 mod prefill;
 #[path = "../../tests/shard/support/signer.rs"]
 mod signer;
@@ -16,10 +20,12 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bulwark_deploy::{ClusterOptions, LocalCluster};
+use bulwark_node::{ConfigFile, load_records};
 use clap::Parser;
 
 use crate::{
-    load::{BANK_COUNT, GROUP_COUNT, Load, Phase},
+    groups::GROUP_COUNT,
+    load::{BANK_COUNT, Load, Phase},
     measure::{list_replicas, measure_operations, print_idle_cost, print_memory},
 };
 
@@ -34,9 +40,6 @@ struct Arguments {
     /// The most jobs between submission and callback.
     #[arg(long, default_value_t = 1024)]
     concurrency: usize,
-    /// Bytes of each of a job's six sealed inputs.
-    #[arg(long, default_value_t = 800)]
-    input_bytes: usize,
     /// Terminal jobs that the shard has at the start.
     #[arg(long, default_value_t = 0)]
     retained: u64,
@@ -61,14 +64,21 @@ async fn main() -> Result<()> {
     let processes = list_replicas().map(|node| Ok(cluster.get_process(node)?.data_directory));
     let data_directories = processes.collect::<Result<Vec<_>>>()?;
     let history_directory = (arguments.history_directory.as_deref()).unwrap_or(directory.path());
-    prefill::prefill_shard(&data_directories, history_directory, arguments.retained).await?;
+    let config_file = ConfigFile::load(&cluster.get_manifest().processes[0].config_file)?;
+    let cluster_id = load_records(&config_file.config)?.get_record().cluster_id;
+    prefill::prefill_shard(
+        &data_directories,
+        cluster_id,
+        history_directory,
+        arguments.retained,
+    )
+    .await?;
     start_replicas(&cluster).await?;
     let load = Load::start(&cluster, arguments.retained).await?;
     let phase = Phase {
         job_count: arguments.job_count,
         rate: arguments.rate,
         concurrency: arguments.concurrency,
-        input_bytes: arguments.input_bytes,
         uses_long_poll: false,
     };
     load.run_jobs(Phase {

@@ -3,13 +3,13 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use bulwark_consensus::{
-    AppliedEntry, Config, Environment, Network, NetworkError, Replica, RestoreSource,
+    AppliedEntry, Config, Environment, Identity, Network, NetworkError, Replica, RestoreSource,
     SnapshotFuture, StateMachine, StateMachineError,
 };
 use bulwark_ledger::{
@@ -18,7 +18,7 @@ use bulwark_ledger::{
     store::{DiskStore, TerminalEntry, TerminalStore},
     testing::{TestLog, build_terminal_entry},
 };
-use bulwark_types::time::Timestamp;
+use bulwark_types::{ids::ClusterId, time::Timestamp};
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 
@@ -46,7 +46,8 @@ impl StateMachine for FixedState {
     }
 }
 
-struct DirectNetwork(u8, Arc<OnceLock<Vec<Replica<()>>>>);
+/// A strong reference would keep the replicas alive, and with them the locks of their directories.
+struct DirectNetwork(u8, Weak<OnceLock<Vec<Replica<()>>>>);
 
 impl Network for DirectNetwork {
     fn call(
@@ -55,8 +56,9 @@ impl Network for DirectNetwork {
         request: Bytes,
         _: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let call = (self.1.get())
-            .map(|replicas| replicas[usize::from(to)].handle_peer_request(self.0, request));
+        let call = (self.1.upgrade()).and_then(|peers| {
+            Some(peers.get()?[usize::from(to)].handle_peer_request(self.0, request))
+        });
         Box::pin(async { Ok(call.ok_or(NetworkError("not started".into()))?.await) })
     }
 }
@@ -117,6 +119,7 @@ fn copy_store(source: &Path, target: &Path) -> Result<()> {
 /// written once, to a subdirectory of `history_directory`.
 pub async fn prefill_shard(
     directories: &[PathBuf],
+    cluster_id: ClusterId,
     history_directory: &Path,
     job_count: u64,
 ) -> Result<()> {
@@ -134,11 +137,15 @@ pub async fn prefill_shard(
     let (peers, mut replicas) = (Arc::new(OnceLock::new()), Vec::new());
     for (index, directory) in (0..).zip(directories) {
         let config = Config {
+            identity: Identity {
+                cluster_id: cluster_id.0,
+                ..Identity::default()
+            },
             snapshot_interval: Duration::from_millis(200),
             ..Config::new(index, directories.len() as u8)
         };
         let (network, state) = (
-            DirectNetwork(index, peers.clone()),
+            DirectNetwork(index, Arc::downgrade(&peers)),
             FixedState(snapshot.clone()),
         );
         replicas.push(
