@@ -72,14 +72,21 @@ impl Ledger {
         let proposals = Vec::from_iter(assignment.proposals.into_iter().map(|assigned| {
             let lease = assigned.command.lease.clone();
             let commit = (self.replica).propose(Command::GrantLease(assigned.command).encode());
-            (lease, commit)
+            if assigned.is_reserved {
+                let start = MemberMessage::Start {
+                    lease: lease.clone(),
+                    admitted_rows: None,
+                };
+                send_to_members(&send_to_worker, &lease, &start);
+            }
+            (lease, assigned.is_reserved, commit)
         }));
         drop(assigner);
 
         let assigner = self.lease_assigner.clone();
         let commit = async move {
             let (mut row_results, mut is_outcome_known) = (Vec::new(), true);
-            for (lease, commit) in proposals {
+            for (lease, is_started, commit) in proposals {
                 let result = commit.await;
                 assigner.lock().end_proposal(&lease);
                 let Ok(CommandResult::Granted(results)) = result else {
@@ -90,7 +97,17 @@ impl Ledger {
                 let admitted_rows = RowSet::from_iter(
                     (results.iter()).filter_map(|(index, result)| result.is_ok().then_some(*index)),
                 );
-                if !admitted_rows.is_empty() {
+                let start_label = if is_started { "early" } else { "late" };
+                metrics::counter!("bulwark_ledger_batch_leases_total", "start" => start_label)
+                    .increment(1);
+                if is_started {
+                    let commit = MemberMessage::Commit {
+                        token: lease.token,
+                        lease_digest: lease.compute_digest(),
+                        admitted_rows,
+                    };
+                    send_to_members(&send_to_worker, &lease, &commit);
+                } else if !admitted_rows.is_empty() {
                     let start = MemberMessage::Start {
                         lease: Arc::clone(&lease),
                         admitted_rows: Some(admitted_rows),
