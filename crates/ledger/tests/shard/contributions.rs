@@ -14,7 +14,7 @@ use crate::support::{
     wait_until,
 };
 
-const CONTRIBUTOR: BankId = BankId(1);
+pub const CONTRIBUTOR: BankId = BankId(1);
 const OUTSIDER: BankId = BankId(9);
 const TIMEOUT_MS: u64 = 1500;
 
@@ -36,7 +36,11 @@ async fn check_span(client: &Client, bank: BankId, span: ContributionSpan) -> Co
     expect_variant!(response, BankResponse::ContributionUses)[0]
 }
 
-async fn wait_for_answer(client: &Client, bank: BankId, span: ContributionSpan) -> ContributionUse {
+pub async fn wait_for_answer(
+    client: &Client,
+    bank: BankId,
+    span: ContributionSpan,
+) -> ContributionUse {
     let get_answer = async || Some(check_span(client, bank, span).await).filter(|&u| u != Pending);
     wait_until(get_answer).await
 }

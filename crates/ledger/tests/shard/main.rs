@@ -1,6 +1,7 @@
 //! A shard of five replicas, driven through its request API.
 
 mod absences;
+mod batch_leases;
 mod books;
 mod contributions;
 mod health;

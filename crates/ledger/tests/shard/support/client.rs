@@ -13,6 +13,7 @@ use std::{
 use bulwark_ledger::testing::{
     apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
 };
+use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{
     Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupKey,
     GroupRequest, GroupResponse, JobRecord, JobScan, JobState, LedgerRequest, LedgerResponse,
@@ -26,7 +27,7 @@ use bulwark_types::{
 };
 use futures::{FutureExt, future::join_all};
 
-use super::{Shard, signer::Signer, wait_until};
+use super::{Shard, banks::build_submission, signer::Signer, wait_until};
 
 pub const BANK: BankId = BankId(0);
 pub const WORKER: WorkerId = WorkerId {
@@ -236,6 +237,25 @@ impl Client {
             self.send_report(Vec::new()).await;
             let job = self.build_job(number, timeout_ms).await;
             match self.submit_as_bank(BANK, job).await {
+                BankResponse::Overloaded { .. } => None,
+                response => Some(expect_variant!(response, BankResponse::Job)),
+            }
+        })
+        .await
+    }
+
+    pub async fn build_submission(&self, number: u64, timeout_ms: u32) -> Arc<CheckSubmission> {
+        let bank_count = self.shard.view.read().topology.banks.len() as u16;
+        let now = self.get_directory().await.ledger_time;
+        build_submission(number, BANK, bank_count, now, timeout_ms)
+    }
+
+    /// Submits a consortium-wide check through a batch.
+    pub async fn submit_check(&self, number: u64, timeout_ms: u32) -> JobRecord {
+        wait_until(async || {
+            self.send_report(Vec::new()).await;
+            let request = BankRequest::SubmitCheck(self.build_submission(number, timeout_ms).await);
+            match self.call_as_bank(BANK, request).await {
                 BankResponse::Overloaded { .. } => None,
                 response => Some(expect_variant!(response, BankResponse::Job)),
             }

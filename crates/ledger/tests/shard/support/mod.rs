@@ -1,5 +1,7 @@
 //! Five replicas in one process, on real files and real time.
 
+mod banks;
+mod batch_network;
 pub mod client;
 mod disk;
 pub mod signer;
@@ -20,15 +22,14 @@ use bulwark_consensus::{
     Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
 };
 use bulwark_ledger::{
-    BatchNetwork, ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs,
-    store::DiskStore,
+    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs, store::DiskStore,
 };
 use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{AgentId, BankId, NodeId, ReplicaId, ShardId, WorkerId},
+    ids::{BankId, NodeId, ReplicaId, ShardId},
     job::Job,
     outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
@@ -70,19 +71,6 @@ impl Network for InProcessNetwork {
     }
 }
 
-impl BatchNetwork for InProcessNetwork {
-    fn call_agent(
-        &self,
-        agent: AgentId,
-        _: [Bytes; 2],
-        _: Duration,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        Box::pin(async move { Err(NetworkError(format!("{agent} accepts no calls"))) })
-    }
-
-    fn send_to_worker(&self, _: WorkerId, _: Bytes) {}
-}
-
 pub struct Shard {
     pub view: Arc<RwLock<ClusterView>>,
     /// The records of the replicas that start afterwards.
@@ -93,6 +81,7 @@ pub struct Shard {
     pub store_stalls: [Arc<AtomicBool>; REPLICA_COUNT],
     /// Applies to the replicas that start afterwards.
     pub id: ShardId,
+    pub batch_network: Arc<batch_network::RecordingNetwork>,
     replicas: Arc<Replicas>,
     maintenance_tasks: RwLock<BTreeMap<ReplicaIndex, JoinHandle<Result<(), String>>>>,
     directory: TempDir,
@@ -139,6 +128,7 @@ impl Shard {
             write_lock: Arc::default(),
             store_stalls: Default::default(),
             id: ShardId(0),
+            batch_network: Arc::default(),
             replicas: Arc::default(),
             maintenance_tasks: RwLock::default(),
             directory: TempDir::new().expect("a temporary directory"),
@@ -182,7 +172,7 @@ impl Shard {
             },
             environment,
             network: network.clone(),
-            batch_network: network.clone(),
+            batch_network: self.batch_network.clone(),
             input_network: network,
             input_disk: Arc::new(input_disk.expect("a usable directory")),
             store: Arc::new(store::StallableStore {
