@@ -10,6 +10,7 @@ use std::{collections::VecDeque, convert::Infallible, io, time::Duration};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    Channel,
     fragment::{FRAGMENT_OVERHEAD, Fragmenter},
     frame::HEADER_LENGTH,
     link::Link,
@@ -27,6 +28,8 @@ const MAX_WAIT: Duration = Duration::from_millis(15);
 const LARGE_WINDOW_LENGTH: usize = 256 << 10;
 /// A new connection's window. Less than half of it in the queue is not worth a handshake.
 const INITIAL_WINDOW_LENGTH: usize = 14_000;
+/// A near connection with a large window takes this many bytes before its state is read again.
+const MAX_UNCHECKED_LENGTH: usize = 64 << 10;
 
 /// Writes the link's frames until the session fails.
 pub(crate) async fn run_sender(session: &Session, mut pool: Pool) -> io::Result<Infallible> {
@@ -37,6 +40,8 @@ pub(crate) async fn run_sender(session: &Session, mut pool: Pool) -> io::Result<
     // The wait for a window begins at a write, so it excludes this process's own wait for a CPU.
     let mut wait_start = Instant::now();
     let mut is_waiting = false;
+    // What may still be written without reading the primary connection's state again.
+    let mut unchecked_length = 0;
     loop {
         let is_empty = backlog.messages.is_empty();
         tokio::select! {
@@ -54,10 +59,21 @@ pub(crate) async fn run_sender(session: &Session, mut pool: Pool) -> io::Result<
             continue;
         };
         let primary = pool.get_primary();
+        if backlog.get_length() < unchecked_length {
+            unchecked_length -= backlog.get_length();
+            backlog.write_to(primary, usize::MAX).await?;
+            continue;
+        }
         let state = primary.update_state()?;
         let is_near = state.min_rtt < POLL_INTERVAL;
         let is_primary_enough = state.reachable_window_length >= LARGE_WINDOW_LENGTH
             && (is_near || message_length >= LARGE_WINDOW_LENGTH);
+        // Raft compares the recent segment counts of its links.
+        unchecked_length =
+            match is_primary_enough && is_near && session.peer.channel != Channel::Raft {
+                true => MAX_UNCHECKED_LENGTH,
+                false => 0,
+            };
         if is_primary_enough {
             // A distant peer's socket gets only a part, so that the rest can move to stripes after a loss.
             let capacity = if is_near {
