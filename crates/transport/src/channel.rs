@@ -97,4 +97,10 @@ impl Channel {
     pub(crate) fn is_shared(self) -> bool {
         self == Self::Worker
     }
+
+    /// Returns whether the thread that queues a frame also writes it. That saves wake-ups, but frames
+    /// that are queued together share no write, so it suits only single frames to many peers.
+    pub(crate) fn is_written_inline(self) -> bool {
+        self == Self::Batch
+    }
 }

@@ -2,24 +2,28 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU8, Ordering},
     },
+    task::{Poll, ready},
     time::Duration,
 };
 
 use bulwark_types::wire::MIN_WIRE_VERSION;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{Notify, oneshot, watch},
     time::{Instant, timeout_at},
 };
 
 use crate::{
-    CallError, SendError,
+    CallError, Channel, SendError,
     frame::{Frame, FrameKind},
+    inline_task::InlineTask,
 };
 
 /// Most calls in flight on one link.
@@ -57,18 +61,21 @@ pub(crate) struct Link {
     wire_version: AtomicU8,
     state: Mutex<State>,
     has_frames: Notify,
+    /// See [`Channel::is_written_inline`].
+    pub(crate) inline_sender: Option<InlineTask>,
     /// Whether a connection attempt has ended, with either result.
     has_attempt_ended: watch::Sender<bool>,
 }
 
 impl Link {
     /// Creates a link for payloads of at most `max_length` bytes.
-    pub(crate) fn new(max_length: usize) -> Arc<Self> {
+    pub(crate) fn new(channel: Channel, max_length: usize) -> Arc<Self> {
         Arc::new(Self {
             max_length,
             wire_version: 0.into(),
             state: Mutex::default(),
             has_frames: Notify::new(),
+            inline_sender: channel.is_written_inline().then(InlineTask::default),
             has_attempt_ended: watch::Sender::new(false),
         })
     }
@@ -88,7 +95,24 @@ impl Link {
     }
 
     pub(crate) fn push_frame(&self, frame: Frame) -> Result<(), SendError> {
-        self.push_locked(&mut self.state.lock(), frame)
+        let mut state = self.state.lock();
+        self.push_locked(&mut state, frame)?;
+        self.start_sender(state);
+        Ok(())
+    }
+
+    /// Runs or wakes the sender, if the queue was empty before its last frame.
+    fn start_sender(&self, state: MutexGuard<State>) {
+        let is_first_frame = state.queue.len() == 1;
+        drop(state);
+        if is_first_frame
+            && !self
+                .inline_sender
+                .as_ref()
+                .is_some_and(InlineTask::try_poll)
+        {
+            self.has_frames.notify_one();
+        }
     }
 
     fn push_locked(&self, state: &mut State, frame: Frame) -> Result<(), SendError> {
@@ -106,9 +130,6 @@ impl Link {
         }
         state.queued_cost += frame.get_memory_cost();
         state.queue.push_back((frame, Instant::now()));
-        if state.queue.len() == 1 {
-            self.has_frames.notify_one();
-        }
         Ok(())
     }
 
@@ -135,7 +156,7 @@ impl Link {
                 is_sent: false,
             },
         );
-        drop(state);
+        self.start_sender(state);
         Ok(Call {
             link: self,
             call_id,
@@ -143,10 +164,17 @@ impl Link {
         })
     }
 
+    /// Checks the queue at each poll, since `inline_sender` is polled without a notification.
     pub(crate) async fn wait_for_frames(&self) {
-        while self.state.lock().queue.is_empty() {
-            self.has_frames.notified().await;
-        }
+        let mut notification = pin!(self.has_frames.notified());
+        poll_fn(|context| {
+            while self.state.lock().queue.is_empty() {
+                ready!(notification.as_mut().poll(context));
+                notification.set(self.has_frames.notified());
+            }
+            Poll::Ready(())
+        })
+        .await;
     }
 
     /// Waits for frames, or until `retry_time` if the link is kept open.

@@ -68,7 +68,7 @@ impl Server {
 
     /// Replaces the peer's previous session on this channel, and returns the future that serves the new one.
     fn start_session(self: Arc<Self>, stream: Stream, peer: Peer) -> impl Future<Output = ()> {
-        let link = Link::new(peer.channel.get_max_response_length());
+        let link = Link::new(peer.channel, peer.channel.get_max_response_length());
         let (session, events) = Session::new(self.clone(), link.clone(), peer, false);
         let (guard, replaced) = oneshot::channel();
         let entry = ClientSession {

@@ -154,7 +154,8 @@ impl Network {
     }
 
     /// Returns how many TCP data segments this process has sent to `peer` on `channel`, and how many
-    /// of them were lost. Both counts are cumulative, as of the last frame that was sent.
+    /// of them were lost. Both counts are cumulative, as of the last frame that was sent on
+    /// [`Channel::Raft`]. On another channel they can lag by 64 KiB.
     pub fn get_segment_counts(&self, peer: NodeId, channel: Channel) -> (u64, u64) {
         *self.0.server.get_segment_counts(peer, channel).lock()
     }
@@ -258,7 +259,7 @@ impl Network {
         }
         let mut links = shared.links.write();
         let (link, _) = links.entry((to, channel)).or_insert_with(|| {
-            let link = Link::new(channel.get_max_request_length());
+            let link = Link::new(channel, channel.get_max_request_length());
             let (server, task_link) = (shared.server.clone(), link.clone());
             let route = shared.server.routes.lock().get(&channel).cloned();
             let task = (route.filter(|_| channel == Channel::Batch))

@@ -36,12 +36,18 @@ const LOSSY_STATE: TcpState = TcpState {
     lost_segment_count: 10,
 };
 
+const NEAR_STATE: TcpState = TcpState {
+    min_rtt: Duration::from_micros(300),
+    reachable_window_length: 600_000,
+    ..LOSSY_STATE
+};
+
 /// A process whose connections all report `state`.
 struct ModelNode {
     network: Network,
     inbox: Inbox,
     state: Arc<Mutex<TcpState>>,
-    /// The sockets whose state the process has read, which it does before each write.
+    /// The sockets whose state the process has read, which it does before their first write.
     sockets: Arc<Mutex<BTreeSet<RawFd>>>,
 }
 
@@ -138,10 +144,8 @@ async fn waiting_messages_open_stripes_and_arrive_intact_in_both_directions() {
 async fn a_link_without_loss_limited_windows_has_one_connection() {
     // A LAN that has lost a segment, behind a busy CPU that delays every acknowledgement.
     let near_state = TcpState {
-        min_rtt: Duration::from_micros(300),
-        reachable_window_length: 600_000,
         pending_length: 3000,
-        ..LOSSY_STATE
+        ..NEAR_STATE
     };
     // A distant link in slow start. Each message waits for many polls.
     let restarted_state = TcpState {
@@ -167,11 +171,55 @@ async fn a_link_without_loss_limited_windows_has_one_connection() {
 }
 
 #[tokio::test]
+async fn small_messages_open_stripes_once_a_near_link_has_become_lossy() {
+    let [sender, mut receiver] = start_model_workers(&build_cluster());
+    let to = receiver.network.get_node();
+    *sender.state.lock() = NEAR_STATE;
+    let transfer = async {
+        while sender.sockets.lock().len() < 2 {
+            for _ in 0..40 {
+                (sender
+                    .network
+                    .send(to, Channel::Worker, vec![7; 1000].into()))
+                .unwrap();
+            }
+            for _ in 0..40 {
+                receiver.inbox.recv().await.unwrap();
+            }
+            *sender.state.lock() = LOSSY_STATE;
+        }
+    };
+    timeout(TIMEOUT, transfer).await.unwrap();
+}
+
+#[tokio::test]
+async fn each_raft_frame_updates_the_segment_counts() {
+    let cluster = build_cluster();
+    let [sender, mut receiver] = ["ledger:0:0", "ledger:0:1"]
+        .map(|name| start_model_node(&cluster, parse_node(name), Dialer::default()));
+    let to = receiver.network.get_node();
+    for sent_segment_count in 1..4 {
+        *sender.state.lock() = TcpState {
+            sent_segment_count,
+            ..NEAR_STATE
+        };
+        sender
+            .network
+            .send(to, Channel::Raft, Bytes::new())
+            .unwrap();
+        receiver.inbox.recv().await.unwrap();
+        let (sent_count, _) = sender.network.get_segment_counts(to, Channel::Raft);
+        assert_eq!(sent_count, u64::from(sent_segment_count));
+    }
+}
+
+#[tokio::test]
 async fn requests_and_responses_are_striped_on_every_channel_with_calls() {
     for (client, server, channel) in [
         ("ledger:0:0", "ledger:0:1", Channel::Raft),
         ("worker:0:0", "ledger:0:1", Channel::Ledger),
         ("bank:bank-00", "bank:bank-01", Channel::Agent),
+        ("ledger:0:0", "bank:bank-01", Channel::Batch),
         ("bank:bank-00", "ledger:0:1", Channel::Inputs),
     ] {
         for is_response_large in [false, true] {

@@ -225,6 +225,44 @@ async fn a_replica_connects_to_a_peer_that_starts_without_waiting_for_its_retry_
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batch_calls_from_threads_without_a_runtime_are_answered_across_restarts() {
+    let cluster = build_network();
+    let (network, _) = cluster.start_node(parse_node("ledger:0:0"));
+    let agent = parse_node("bank:bank-00");
+    for _ in 0..2 {
+        let (server, mut inbox) = cluster.start_node(agent);
+        tokio::spawn(async move {
+            while let Some(request) = inbox.recv().await {
+                request.responder.respond(request.payload);
+            }
+        });
+        let start_calls = || {
+            let lengths = (0..500).map(|index| if index == 250 { 3 << 20 } else { index });
+            Vec::from_iter(lengths.map(|length| {
+                let payload = Bytes::from(vec![length as u8; length]);
+                (
+                    network.call(agent, Channel::Batch, payload.clone(), TIMEOUT),
+                    payload,
+                )
+            }))
+        };
+        // The first round has no connection yet.
+        for _ in 0..2 {
+            let calls = std::thread::scope(|scope| {
+                [(); 4]
+                    .map(|()| scope.spawn(start_calls))
+                    .map(|thread| thread.join().unwrap())
+            });
+            for (call, expected) in calls.into_iter().flatten() {
+                assert!(call.await.unwrap() == expected);
+            }
+        }
+        drop(server);
+        wait_for_batch_link(&network, agent, false).await;
+    }
+}
+
 #[tokio::test]
 async fn a_routed_channel_is_served_while_the_first_runtime_is_blocked() {
     let cluster = build_network();
