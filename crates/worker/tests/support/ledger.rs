@@ -69,6 +69,8 @@ pub struct Ledger<C> {
     pub member_messages: Vec<(NodeId, WorkerId, MemberMessage)>,
     /// The batches that wait for stock.
     pub queued_batches: Vec<Batch>,
+    /// Whether some rows of a batch start before the group has stock for all.
+    pub splits_batches: bool,
     /// The time from a lease's `Start` to its commit.
     pub commit_delay: Duration,
     /// Each with the time of its commit.
@@ -114,6 +116,7 @@ impl<C> Ledger<C> {
             responses: Vec::new(),
             member_messages: Vec::new(),
             queued_batches: Vec::new(),
+            splits_batches: true,
             commit_delay: Duration::ZERO,
             proposals: VecDeque::new(),
             admitted_rows: BTreeMap::new(),
@@ -190,11 +193,17 @@ impl<C> Ledger<C> {
     /// Starts the rows of `batch` for which its group has stock, and queues the others.
     pub fn propose_batch(&mut self, now: Duration, mut batch: Batch) {
         let (state, time, lease) = (&self.log.state, self.get_time(now), &mut batch.lease);
+        let min_row_count = if self.splits_batches {
+            1
+        } else {
+            lease.rows.len()
+        };
+        let min_block_count = lease.header.policies[0].block_count * min_row_count as u64;
         let Some(capacity) =
             (self.assigner.list_capacities(state, time).into_iter()).find(|capacity| {
                 capacity.group == lease.header.group
                     && capacity.is_available
-                    && capacity.stock_block_count >= lease.header.policies[0].block_count
+                    && capacity.stock_block_count >= min_block_count
             })
         else {
             if lease.header.rows.iter().any(|row| row.deadline > time) {
