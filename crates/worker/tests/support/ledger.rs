@@ -158,13 +158,6 @@ impl<C> Ledger<C> {
         self.log.state.get_totals().lease_count
     }
 
-    pub fn count_stock_blocks(&self) -> u64 {
-        let capacities = self.assigner.list_capacities(&self.log.state, self.log.now);
-        capacities
-            .first()
-            .map_or(0, |group| group.stock_block_count)
-    }
-
     fn get_time(&self, now: Duration) -> Timestamp {
         self.origin.add_ms(now.as_millis() as u64)
     }
