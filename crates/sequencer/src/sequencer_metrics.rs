@@ -50,15 +50,19 @@ impl Metrics {
 
     /// Counts a batch whose collection ended with the vote of `bank`.
     pub fn record_last_vote(&mut self, bank: BankId) {
-        let register = || counter!("bulwark_ledger_last_votes_total", "bank" => bank.to_string());
         self.last_votes
             .entry(bank)
-            .or_insert_with(register)
+            .or_insert_with(|| register_last_votes(bank))
             .increment(1);
     }
 }
 
+fn register_last_votes(bank: BankId) -> Counter {
+    counter!("bulwark_ledger_last_votes_total", "bank" => bank.to_string())
+}
+
 /// Makes a replica export the collection's metrics before it has led.
-pub fn register_metrics() {
+pub fn register_metrics(banks: impl Iterator<Item = BankId>) {
+    banks.for_each(|bank| register_last_votes(bank).increment(0));
     Metrics::register();
 }

@@ -81,7 +81,6 @@ impl Observations {
 
 /// Makes each counter exist before its first event, which a rate would otherwise miss.
 fn register_counters() {
-    bulwark_sequencer::register_metrics();
     for name in [
         "bulwark_ledger_expired_leases_total",
         "bulwark_ledger_input_fetches_total",
@@ -112,6 +111,7 @@ impl Ledger {
 
     pub(super) async fn publish_status(&self) -> Infallible {
         register_counters();
+        bulwark_sequencer::register_metrics((self.get_view)().topology.banks.keys().copied());
         // A voter's log has every entry that the replica applied before its restart.
         let mut replay_end_index = u64::MAX;
         loop {
