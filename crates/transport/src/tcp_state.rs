@@ -1,6 +1,6 @@
 //! The kernel's view of one TCP connection, from `TCP_INFO`.
 
-use std::{ffi::c_int, io, mem::MaybeUninit, os::fd::RawFd, sync::Arc, time::Duration};
+use std::{io, mem::MaybeUninit, os::fd::RawFd, sync::Arc, time::Duration};
 
 /// What a lost last segment costs beyond a round trip, instead of the kernel's 200 ms. It exceeds the
 /// 40 ms by which a peer may delay an acknowledgement.
@@ -94,26 +94,17 @@ fn read_tcp_info(socket: RawFd) -> io::Result<libc::tcp_info> {
 
 /// Sets the least time that TCP adds to the round trip before it retransmits. A kernel before
 /// Linux 6.15 lacks the option, and keeps the value of the route.
-pub(crate) fn set_min_rto(socket: RawFd, min_rto: Duration) {
-    const TCP_RTO_MIN_US: c_int = 45;
-    let value = min_rto.as_micros() as c_int;
-    drop(set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value));
-}
-
-/// Makes `socket` readable only once it has `length` bytes, its buffer is full or the connection has ended.
-pub(crate) fn set_wake_length(socket: RawFd, length: usize) -> io::Result<()> {
-    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, length as c_int)
-}
-
 #[allow(
     unsafe_code,
-    reason = "neither socket2 nor rustix wraps TCP_RTO_MIN_US or SO_RCVLOWAT"
+    reason = "neither socket2 nor rustix wraps TCP_RTO_MIN_US"
 )]
-fn set_option(socket: RawFd, level: c_int, name: c_int, value: c_int) -> io::Result<()> {
-    let length = size_of_val(&value) as libc::socklen_t;
+pub(crate) fn set_min_rto(socket: RawFd, min_rto: Duration) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let value = min_rto.as_micros() as libc::c_int;
+    let (pointer, length) = (
+        (&raw const value).cast(),
+        size_of_val(&value) as libc::socklen_t,
+    );
     // SAFETY: the kernel reads `length` bytes of `value`.
-    match unsafe { libc::setsockopt(socket, level, name, (&raw const value).cast(), length) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length) };
 }

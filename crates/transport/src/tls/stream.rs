@@ -9,9 +9,9 @@ use std::{
     io::{self, IoSlice},
     mem,
     ops::Range,
-    os::fd::{AsFd, AsRawFd},
+    os::fd::AsFd,
     pin::{Pin, pin},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use rustls::pki_types::CertificateDer;
@@ -26,13 +26,10 @@ use tokio::{
 };
 
 use super::record::{MAX_CONTENT_LENGTH, Opener, RECORD_OVERHEAD, Sealer};
-use crate::tcp_state::set_wake_length;
 
 const MAX_RECORD_LENGTH: usize = MAX_CONTENT_LENGTH + RECORD_OVERHEAD;
 /// What one system call reads or writes at most.
 const BUFFER_LENGTH: usize = 16 * MAX_RECORD_LENGTH;
-/// Fewer missing bytes arrive in about two segments, which is not worth two system calls.
-const MIN_WAKE_LENGTH: usize = 3000;
 
 thread_local! {
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -78,7 +75,6 @@ impl Stream {
                 buffer: input,
                 data: 0..0,
                 record_start: 0,
-                wake_length: 1,
             },
             writer: RecordWriter {
                 socket: write_half,
@@ -105,8 +101,6 @@ impl Stream {
 }
 
 /// Reads application data. The end of the connection is an error, with or without `close_notify`.
-///
-/// A read can wait until it fills its buffer, so it must ask only for bytes that the peer has announced.
 pub(crate) struct RecordReader {
     socket: OwnedReadHalf,
     opener: Opener,
@@ -115,26 +109,9 @@ pub(crate) struct RecordReader {
     data: Range<usize>,
     /// The index in `buffer` of the first unopened record.
     record_start: usize,
-    /// The socket's `SO_RCVLOWAT`.
-    wake_length: usize,
 }
 
 impl RecordReader {
-    /// Wakes the task once `data_length` further bytes of data can have arrived, instead of for each segment.
-    fn expect_data(&mut self, data_length: usize) -> io::Result<()> {
-        // A lower bound, since the peer may pad its records or make them shorter.
-        let wire_length = data_length + data_length.div_ceil(MAX_CONTENT_LENGTH) * RECORD_OVERHEAD;
-        let wake_length = match wire_length.saturating_sub(self.buffer.len()) {
-            ..MIN_WAKE_LENGTH => 1,
-            length => length.min(BUFFER_LENGTH / 2),
-        };
-        if wake_length != self.wake_length {
-            set_wake_length(self.socket.as_ref().as_raw_fd(), wake_length)?;
-            self.wake_length = wake_length;
-        }
-        Ok(())
-    }
-
     /// Appends bytes from the socket to the incomplete record that is left in `buffer`.
     fn poll_socket(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         self.buffer.drain(..mem::take(&mut self.record_start));
@@ -168,11 +145,7 @@ impl AsyncRead for RecordReader {
                     reader.data = start + record.data.start..start + record.data.end;
                     reader.record_start += record.length;
                 }
-                None if reader.poll_socket(context)?.is_ready() => {}
-                None => {
-                    reader.expect_data(output.remaining())?;
-                    return Poll::Pending;
-                }
+                None => ready!(reader.poll_socket(context))?,
             }
         }
         let length = reader.data.len().min(output.remaining());

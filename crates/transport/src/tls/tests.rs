@@ -378,29 +378,3 @@ async fn no_write_follows_a_cancelled_one() {
     let error = client.writer.write_all(b"a").await.unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::BrokenPipe);
 }
-
-#[tokio::test]
-async fn a_long_read_skips_partial_data_and_ends_with_its_last_byte() {
-    let (mut client, mut server) = Fixture::new().await.connect_streams().await;
-    let data = [7; MAX_CONTENT_LENGTH];
-    let bytes = seal_records(
-        &mut client,
-        &[(ApplicationData, &data), (ApplicationData, &data)],
-    );
-    let (last_byte, bytes) = bytes.split_last().unwrap();
-    let mut output = [0; 2 * MAX_CONTENT_LENGTH];
-    for part in [&[], bytes] {
-        client.writer.socket.write_all(part).await.unwrap();
-        let read = timeout(Duration::from_millis(20), server.reader.read(&mut output));
-        assert!(read.await.is_err());
-    }
-    client.writer.socket.write_u8(*last_byte).await.unwrap();
-    timeout(TIMEOUT, server.reader.read_exact(&mut output))
-        .await
-        .unwrap()
-        .unwrap();
-
-    let read = timeout(TIMEOUT, server.reader.read_u8());
-    let (result, _) = tokio::join!(biased; read, client.writer.write_all(b"a"));
-    assert_eq!(result.unwrap().unwrap(), b'a');
-}
