@@ -16,6 +16,7 @@ mod process;
 mod readiness;
 mod records;
 mod reload;
+mod scheduling;
 #[cfg(feature = "testing")]
 mod testing;
 mod toml_file;
