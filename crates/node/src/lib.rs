@@ -16,7 +16,6 @@ mod process;
 mod readiness;
 mod records;
 mod reload;
-mod scheduling;
 #[cfg(feature = "testing")]
 mod testing;
 mod toml_file;

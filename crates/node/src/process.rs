@@ -14,7 +14,6 @@ use tracing_subscriber::{
 
 use crate::{
     ConfigFile, NodeContext, admin, context::bind_listener, records::exchange_records_forever,
-    scheduling::set_batch_policy,
 };
 
 /// The environment variable with the log filter, such as `debug` or `info,bulwark_transport=debug`.
@@ -39,11 +38,6 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     install_logger()?;
-    if let NodeId::Worker(_) = file.config.node
-        && let Err(error) = set_batch_policy()
-    {
-        tracing::warn!(%error, "cannot set the scheduling policy SCHED_BATCH");
-    }
     let runtime = build_runtime(file.config.node)?;
     let result = runtime.block_on(supervise_role(file, run_role));
     runtime.shutdown_timeout(Duration::from_secs(1));
