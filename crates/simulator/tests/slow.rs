@@ -73,9 +73,9 @@ fn generation_continues_when_the_round_trip_rises_from_2_to_50_ms() {
     run_conditions(2, 0.001, Some((Target::Everyone, Impairment::Delay(24))));
 }
 
-/// HANG29. Which seeds fail depends on the code.
+/// HANG29. The code decides which seed fails, and whether at the seat or at a refusal for lack of stock.
 #[test]
-#[should_panic(expected = "P8: a worker with Loss(0.05) has a")]
+#[should_panic(expected = "P8: ")]
 fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
     let conditions = SlowConditions {
         round_trip_ms: 20,
