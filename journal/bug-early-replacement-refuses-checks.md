@@ -19,3 +19,4 @@ and all later ones got 202. The test waits for that first 202.
 **Open.** A minority that lacks the revision, or one bank behind a firewall, still gets 424. To every other process, a submitter that cannot connect looks the same
 as one that drops its own packets to leave a bank out, which the ledger must refuse. Relaying the request would need signed, end-to-end encrypted requests,
 and could not help a bank that lacks the other's key. `checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent` is expected to fail.
+With batches the leader asks the banks, and a submitter that lacks the new key gets 503 instead.

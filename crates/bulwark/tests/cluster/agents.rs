@@ -7,7 +7,9 @@ use bulwark_types::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 
 use crate::{
-    budget::{count_verdicts, exhaust_budget_of_one_bank},
+    budget::{
+        count_verdicts, exhaust_budget_of_one_bank, repeat_until_refused, submit_until_decided,
+    },
     support::{
         BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_small_options,
         desk::{Desk, assert_approved, build_request},
@@ -110,14 +112,65 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
         }
     };
     let metric = "bulwark_agent_bypassed_requests_total";
-    assert!(fetch_metric(&cluster, parse_node(SUBMITTER_AGENTS[0]), metric).await > 0.0);
+    let mut bypass_count = fetch_metric(&cluster, parse_node(SUBMITTER_AGENTS[0]), metric).await;
+    // With batches, the leader chooses the agent.
+    for replica in (0..5).map(|index| parse_node(&format!("ledger:0:{index}"))) {
+        bypass_count +=
+            fetch_metric(&cluster, replica, "bulwark_ledger_bypassed_agents_total").await;
+    }
+    assert!(bypass_count > 0.0);
     assert!(read_audit_log(&cluster, agents[1]).contains(&bypassed_job_id.to_string()));
 }
 
+/// The leader answers the retry of a saved job by itself, so this check is one that `bank-02` refuses.
 #[tokio::test]
 async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
     let workspace = Workspace::acquire().await;
-    let cluster = workspace.start_cluster(build_options()).await;
+    let cluster = workspace.start_cluster_on_path(build_options(), true).await;
+    let ([desk, _], agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
+    let count_contributions = |agent| {
+        read_audit_log(&cluster, agent)
+            .matches(r#""contributed""#)
+            .count()
+    };
+    let (mut key, mut request) = (String::new(), Value::Null);
+    // A slow first agent is bypassed.
+    wait_until("only the first agent contributes", async || {
+        key = format!("b-{}", rand::random::<u32>());
+        request = build_request(&key);
+        (request["contributors"], request["timeout_ms"]) = (json!(["bank-02"]), json!(60_000));
+        repeat_until_refused(&desk, &key, &request).await;
+        request["contributors"] = json!(["bank-01", "bank-02"]);
+        let earlier_counts = agents.map(count_contributions);
+        wait_until("an agent contributes", async || {
+            submit_until_decided(&desk, &key, &request)
+                .await
+                .unwrap_err();
+            agents.map(count_contributions) != earlier_counts
+        })
+        .await;
+        count_contributions(agents[1]) == earlier_counts[1]
+    })
+    .await;
+    cluster.stop_process(agents[0]).await;
+    let earlier_count = count_contributions(agents[1]);
+    wait_until("the retry reaches the second agent", async || {
+        submit_until_decided(&desk, &key, &request)
+            .await
+            .unwrap_err();
+        count_contributions(agents[1]) > earlier_count
+    })
+    .await;
+    start_agent(&cluster, agents[0]).await;
+    assert_eq!(count_verdicts(&desk, &key).await, QUERY_COUNT - 1);
+}
+
+#[tokio::test]
+async fn retry_that_reaches_the_second_agent_costs_no_second_unit_without_batches() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace
+        .start_cluster_on_path(build_options(), false)
+        .await;
     let ([desk, _], agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
     // A slow first agent is bypassed.
     let (mut key, mut request) = (String::new(), Value::Null);

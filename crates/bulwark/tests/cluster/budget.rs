@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Submits until the answer is neither 429 nor 503, and returns the problem unless that is 202.
-async fn submit_until_decided(desk: &Desk, key: &str, request: &Value) -> Result<Value, Value> {
+pub async fn submit_until_decided(desk: &Desk, key: &str, request: &Value) -> Result<Value, Value> {
     let mut result = None;
     wait_until("the submission is decided", async || {
         let response = desk.build_submission(key, request).send().await.unwrap();
@@ -57,7 +57,11 @@ pub async fn exhaust_budget_of_one_bank(
     repeat_until_refused(desk, key_prefix, &request).await
 }
 
-async fn repeat_until_refused(desk: &Desk, key_prefix: &str, request: &Value) -> (usize, String) {
+pub async fn repeat_until_refused(
+    desk: &Desk,
+    key_prefix: &str,
+    request: &Value,
+) -> (usize, String) {
     for count in 0..=QUERY_COUNT {
         let key = format!("{key_prefix} {count}");
         match submit_until_decided(desk, &key, request).await {

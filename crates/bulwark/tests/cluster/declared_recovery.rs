@@ -12,16 +12,14 @@ use bulwark_types::{
 };
 use serde_json::{Value, json};
 
-use crate::{
-    inputs::submit_to_paused_workers,
-    support::{
-        TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
-        desk::{Desk, assert_approved, build_request},
-        parse_node,
-        recovery::{back_up_replica, recover_shard},
-        run_successfully, wait_until,
-        webhook::Webhook,
-    },
+use crate::support::{
+    TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
+    desk::{Desk, assert_approved, build_request},
+    parse_node,
+    paused_workers::submit_to_paused_workers,
+    recovery::{back_up_replica, recover_shard},
+    run_successfully, wait_until,
+    webhook::Webhook,
 };
 
 const RUNBOOK: &str = include_str!("../../../../docs/recovery.md");

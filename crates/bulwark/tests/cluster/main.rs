@@ -13,6 +13,7 @@ mod books;
 mod borrower_ids;
 mod budget;
 mod callbacks;
+mod collecting_again;
 mod commands;
 mod consortium;
 mod declared_recovery;

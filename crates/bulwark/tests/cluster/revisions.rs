@@ -413,7 +413,7 @@ async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
 
 /// See `journal/bug-early-replacement-refuses-checks.md`.
 #[tokio::test]
-#[should_panic(expected = "the bank without the revision gets 424")]
+#[should_panic(expected = "the bank without the revision is refused")]
 async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {
     let is_refused = {
         let workspace = Workspace::acquire().await;
@@ -430,13 +430,10 @@ async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {
             loop {
                 let (key, mut request) = generate_check();
                 request["timeout_ms"] = 3000.into();
-                if desk
-                    .build_submission(&key, &request)
-                    .send()
-                    .await
-                    .unwrap()
-                    .status()
-                    == 424
+                let response = desk.build_submission(&key, &request).send().await.unwrap();
+                // With batches, the status is 503.
+                if response.status() == 424
+                    || response.text().await.unwrap().contains("different keys")
                 {
                     return;
                 }
@@ -446,7 +443,7 @@ async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {
             .await
             .is_ok()
     };
-    assert!(!is_refused, "the bank without the revision gets 424");
+    assert!(!is_refused, "the bank without the revision is refused");
 }
 
 /// Adds and starts the processes of `plans`. All processes but `late_agent` get the revision.
