@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .history import History, Job, canonicalize_request, list_asked_banks
+from .history import History, Job, canonicalize_request, list_asked_banks, parse_time
 from .oracle import compute_verdict
 from .record import Book, Exchange, Json, Record, format_agent_name
 
@@ -35,12 +35,17 @@ def list_current_books(
     ]
 
 
-def _list_allowed_results(
-    record: Record, submission: Exchange, missing: list[str]
-) -> list[Json | str]:
+def _compute_collection_end(record: Record, submission: Exchange, result: Json) -> float:
+    """With batches, a job is collected again after a lost lease, at any time until its `result`."""
+    decided_at = parse_time(result["decided_at"]) if record.uses_batches else -math.inf
+    return max(submission.ended_at, decided_at)
+
+
+def _list_allowed_results(record: Record, submission: Exchange, result: Json) -> list[Json | str]:
+    missing = result.get("missing_contributors", [])
     request = submission.request or {}
     banks = [bank for bank in list_asked_banks(record, request) if bank not in missing]
-    period = submission.started_at, submission.ended_at
+    period = submission.started_at, _compute_collection_end(record, submission, result)
     choices = [
         [book for book in list_current_books(record, bank, *period) if book is not None]
         for bank in banks
@@ -69,14 +74,15 @@ def _list_possible_origins(job: Job) -> list[Exchange]:
 
 
 def check_verdicts(history: History) -> Iterator[str]:
-    """Each contributor must have read a book that was current during the job's submission."""
+    """Each contributor must have read a book that was current during the job's collection."""
     for job, result in history.list_results():
         if result.document["state"] != "expired":
-            missing = result.document.get("missing_contributors", [])
             allowed = [
                 allowed_result
                 for submission in _list_possible_origins(job)
-                for allowed_result in _list_allowed_results(history.record, submission, missing)
+                for allowed_result in _list_allowed_results(
+                    history.record, submission, result.document
+                )
             ]
             actual = result.document.get("verdict", result.document.get("error"))
             if actual not in allowed:
@@ -139,7 +145,8 @@ def check_missing_banks(history: History) -> Iterator[str]:
         max_count = math.ceil(len(record.books) / 10) if is_consortium_wide else 0
         if len(missing) > max_count:
             yield f"job {job.job_id} omits {missing}, expected at most {max_count} banks"
-        period = job.submitted_at - REJOIN_SECONDS, job.acknowledgement.ended_at
+        end_time = _compute_collection_end(record, job.acknowledgement, result.document)
+        period = job.submitted_at - REJOIN_SECONDS, end_time
         for bank in missing:
             if not _has_outage(record, bank, *period):
                 yield f"job {job.job_id} omits {bank}, which had no outage"

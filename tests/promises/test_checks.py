@@ -503,3 +503,18 @@ def test_seed_in_two_files_is_found(tmp_path: Path) -> None:
     for path, content in zip(paths, [seed, b"x" + seed, seed[:-1] + b"y"], strict=True):
         path.write_bytes(content)
     assert len(list(find_shared_seeds(paths))) == 1
+
+
+@pytest.mark.parametrize(
+    ("uses_batches", "outage_time", "is_allowed"),
+    [(True, 100.4, True), (True, 100.6, False), (False, 100.4, False)],
+)
+def test_only_a_batch_omits_a_bank_that_fails_between_acknowledgement_and_result(
+    outage_time: float, *, uses_batches: bool, is_allowed: bool
+) -> None:
+    record = replace(
+        omit_banks(["bank-01"], WIDE_REQUEST),
+        events=[Event(outage_time, "outage_start", "bank-01")],
+        uses_batches=uses_batches,
+    )
+    assert ("absences" not in find_violations(History(record))) == is_allowed

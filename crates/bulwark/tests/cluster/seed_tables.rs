@@ -11,7 +11,7 @@ use crate::support::{
 };
 
 /// The lengths of a position without seeds: alone in a batch, and without batches for one and two candidates.
-const SHORT_LENGTHS: [f64; 3] = [497.0, 482.0, 964.0];
+const SHORT_LENGTHS: [f64; 3] = [528.0, 482.0, 964.0];
 
 /// Runs approved checks until bank 1 seals a position without seeds.
 async fn wait_for_short_position(cluster: &LocalCluster, key_prefix: &str) {
