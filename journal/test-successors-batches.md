@@ -12,7 +12,7 @@
 | `leaks::storage_and_logs_hold_no_input` | The scan finds job IDs in `inputs/` | The same name. It must find them in `raft/`, which has the encrypted requests. |
 | `test_inputs_of_a_retried_job_survive_the_loss_of_two_replicas` | The scan reads `inputs/` | With batches, `raft/` |
 | `agents::failover_gives_no_more_queries_than_the_budget_and_at_least_one` | The submitter's counter of bypassed agents | It adds the replicas' counter. |
-| `seed_tables::positions_have_no_seeds_also_after_a_restart_with_a_lost_table` | 482 bytes for each candidate | It also accepts exactly 528, a batch of one row. |
+| `seed_tables::positions_have_no_seeds_also_after_a_restart_with_a_lost_table` | 482 bytes for each candidate | None yet. It still fails with batches, also with the computed lengths 497 and 528. |
 | `revisions::checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent` | A known bug's 424 | The bug remains, as a 503, which the test also counts. |
 
 The first five former tests still run, on the former path. Their successors always use batches. Those in `collecting_again` also lose a whole group, need a contributor's
@@ -27,3 +27,4 @@ collected again. Its check of budgets still counts one unit for each job, so it 
 |---|---|
 | `budget::jobs_that_wait_for_a_paused_bank_leave_room_for_the_others` | Some checks that wait for a paused bank got 429, and not 424. |
 | `test_admitted_jobs_meet_the_default_timeout_on_full_ledger_links` | 368 of 415 and 321 of 390 admitted jobs were on time, against P8's 99%. |
+| The matrix cell `agent.large-packets` | 21 of 271 offered checks were on time, and most others got 424. The former path was not run beside it. |

@@ -10,8 +10,8 @@ use crate::support::{
     fetch_metric, parse_node, wait_until,
 };
 
-/// The lengths of a position without seeds: alone in a batch, and without batches for one and two candidates.
-const SHORT_LENGTHS: [f64; 3] = [528.0, 482.0, 964.0];
+/// The length of a position without seeds, for one candidate.
+const SECTION_LENGTH: f64 = 482.0;
 
 /// Runs approved checks until bank 1 seals a position without seeds.
 async fn wait_for_short_position(cluster: &LocalCluster, key_prefix: &str) {
@@ -23,7 +23,7 @@ async fn wait_for_short_position(cluster: &LocalCluster, key_prefix: &str) {
         let (key, earlier_count) = (format!("{key_prefix}-{check_count}"), count_bytes().await);
         let document = desk.run_check(&key, &build_request(&key)).await;
         assert_approved(&document, &desk.fetch_jwks().await);
-        SHORT_LENGTHS.contains(&(count_bytes().await - earlier_count))
+        [1.0, 2.0].contains(&((count_bytes().await - earlier_count) / SECTION_LENGTH))
     })
     .await;
 }
