@@ -4,12 +4,14 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .history import History, Job, canonicalize_request, list_asked_banks, parse_time
+from .history import History, Job, canonicalize_request, get_attempt, list_asked_banks, parse_time
 from .oracle import compute_verdict
-from .record import Book, Exchange, Json, Record, format_agent_name
+from .record import Book, Event, Exchange, Json, Record, format_agent_name
 
 # A bank that has just returned may still be known as down.
 REJOIN_SECONDS = 1
+# The faults of webhooks, books and agents, which affect no worker and no replica.
+BANK_FAULT_PREFIXES = ("webhook", "book of", "isolate bank:", "kill bank:", "pause bank:")
 # Phases in which every ledger replica runs, and every timeout is at least the default.
 BLAMELESS_PHASES = (
     "burst",
@@ -36,9 +38,24 @@ def list_current_books(
 
 
 def _compute_collection_end(record: Record, submission: Exchange, result: Json) -> float:
-    """With batches, a job is collected again after a lost lease, at any time until its `result`."""
-    decided_at = parse_time(result["decided_at"]) if record.uses_batches else -math.inf
-    return max(submission.ended_at, decided_at)
+    """Returns the time by which the banks had contributed to `result`.
+
+    That is the end of `submission`, unless the job was collected again. The receipt's `attempt`
+    shows that, except after a group has released a lease unopened, which takes a fault.
+    """
+    decided_at = parse_time(result["decided_at"])
+
+    def may_release_lease(event: Event) -> bool:
+        if event.kind == "outage_start":
+            # An agent can stop after its vote, and before its input has left.
+            return submission.started_at <= event.time
+        is_fault = event.kind == "fault" and not event.detail.startswith(BANK_FAULT_PREFIXES)
+        return is_fault or event.kind == "change"
+
+    events = (event for event in record.events if event.time < decided_at)
+    if get_attempt(result) or any(map(may_release_lease, events)):
+        return max(submission.ended_at, decided_at)
+    return submission.ended_at
 
 
 def _list_allowed_results(record: Record, submission: Exchange, result: Json) -> list[Json | str]:
@@ -127,11 +144,10 @@ def check_audit_logs(history: History) -> Iterator[str]:
     record = history.record
     audited = {bank: set(lines) for bank, lines in record.audited_contributions.items()}
     for job in history.jobs.values():
-        banks = set(list_asked_banks(record, job.acknowledgement.request or {}))
-        for bank in banks - {
-            job.bank,
-            *job.acknowledgement.response.get("missing_contributors", []),
-        }:
+        banks = set(list_asked_banks(record, job.acknowledgement.request or {})) - {job.bank}
+        # A bank that was missing at the 202 can count in a later lease.
+        missing = [set(x.document.get("missing_contributors", [])) for x in job.observations]
+        for bank in banks - set.intersection(*missing):
             if f"{job.bank} {job.job_id}" not in audited.get(bank, ()):
                 yield f"no audit log of {bank} has its contribution to job {job.job_id}"
 

@@ -20,6 +20,7 @@ from .book_checks import (
 from .budget_checks import check_query_budgets
 from .history import (
     CLOCK_SKEW_SECONDS,
+    MAX_ATTEMPT,
     TERMINAL_RANK,
     History,
     Job,
@@ -218,6 +219,8 @@ def check_receipts(history: History) -> Iterator[str]:
             for name, value in expected.items():
                 if payload.get(name) != value:
                     yield f"job {job.job_id} signs {name} {payload.get(name)}, expected {value}"
+            if payload["attempt"] > MAX_ATTEMPT:
+                yield f"job {job.job_id} has attempt {payload['attempt']}, above {MAX_ATTEMPT}"
             if key_id != f"group-{payload['group']}":
                 yield f"job {job.job_id} is signed by {key_id} for group {payload['group']}"
 

@@ -192,14 +192,6 @@ class Cluster:
 
         await wait_until(has_applied, f"every replica has applied entry {last_index}")
 
-    def set_retention(self, seconds: int) -> None:
-        """Installs the next revision of the topology, with `retention_seconds` set."""
-        for process in self.processes:
-            topology = json.loads(process.topology_file.read_text())
-            topology["revision"] += 1
-            topology["settings"]["retention_seconds"] = seconds
-            process.replace_topology(json.dumps(topology))
-
     async def wait_until_ready(self, processes: list[Process], timeout: float) -> list[Process]:
         """Returns those of `processes` whose /readyz has not succeeded within `timeout` seconds."""
         deadline = time.monotonic() + timeout

@@ -6,6 +6,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 
+import jwt
+
 from .record import (
     DEFAULT_TIMEOUT_MS,
     ERASED_PHASE,
@@ -18,6 +20,7 @@ from .record import (
 
 STATE_RANKS = {"queued": 0, "leased": 1, "succeeded": 2, "failed": 2, "expired": 2}
 TERMINAL_RANK = 2
+MAX_ATTEMPT = 2
 CLOCK_SKEW_SECONDS = 0.1
 PAGE_ROUTES = ("find_key", "find_reference", "list")
 # By this long after a deadline, a shard with a leader has committed a later entry.
@@ -26,6 +29,15 @@ REFUND_DELAY_SECONDS = 2
 
 def parse_time(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
+
+
+def get_attempt(document: Json) -> int | None:
+    """Returns the `attempt` in the receipt of `document`. Another check verifies its signature."""
+    try:
+        payload = jwt.decode(document.get("receipt", ""), options={"verify_signature": False})
+    except jwt.PyJWTError:
+        return None
+    return int(payload["attempt"])
 
 
 def canonicalize_request(request: Json | None) -> str:

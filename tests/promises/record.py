@@ -143,7 +143,6 @@ class Record:
     scanned_bytes: dict[str, int] = field(default_factory=dict)
     secret_rotations: list[SecretRotation] = field(default_factory=list)
     added_groups: list[int] = field(default_factory=list)
-    uses_batches: bool = False
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"format_version": FORMAT_VERSION, **asdict(self)}))

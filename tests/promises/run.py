@@ -54,7 +54,6 @@ async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[Non
         dict(workload.books),
         query_budget=options.query_budget,
         agents_per_bank=options.agents_per_bank,
-        uses_batches=os.environ.get("BULWARK_BATCHES") == "true",
     )
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         recorder = Recorder(record, session, Random(options.seed))

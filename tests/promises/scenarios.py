@@ -257,7 +257,10 @@ async def run_restore(run: Run) -> None:
 async def run_with_retention(run: Run) -> None:
     """Keeps callbacks undelivered beyond `retention_seconds`, across a restart of every process."""
     run.recorder.record.retention_seconds = RETENTION_SECONDS
-    run.cluster.set_retention(RETENTION_SECONDS)
+    plan = f"process = []\nsettings.retention_seconds = {RETENTION_SECONDS}\n"
+    (run.options.directory / "cluster" / "plan.toml").write_text(plan)
+    await run.run_command("authority", "configure", "--directory=authority", "--plan=plan.toml")
+    await run.install_revision(run.cluster.processes)
     await generate_undelivered_load(run, "retention", 0.9)
 
     async def has_removed_jobs() -> bool:

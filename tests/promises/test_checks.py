@@ -73,8 +73,10 @@ QUEUED = {
 EXPIRED = {**QUEUED, "state": "expired", "fee": "refunded", "decided_at": format_time(102.9)}
 
 
-def build_success(key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, **changes: Any) -> Json:
-    mask, commitment = derive_mask(VERDICT_KEY, 0, 0)
+def build_success(
+    key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, attempt: int = 0, **changes: Any
+) -> Json:
+    mask, commitment = derive_mask(VERDICT_KEY, 0, attempt)
     signing_key = jwt.PyJWK(OKPAlgorithm.to_jwk(key, as_dict=True))
     payload = {
         "job_id": "job",
@@ -85,7 +87,7 @@ def build_success(key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, **changes: 
         "consortium_wide": False,
         "policy_digest": "aa",
         "group": 0,
-        "attempt": 0,
+        "attempt": attempt,
         "candidates": [0],
         **compute_commitments(REQUEST_KEY, REQUEST, [0]),
         "mask_commitment": commitment,
@@ -196,6 +198,33 @@ def refuse_for_budget(earlier_count: int, *, has_fault: bool = True, **changes: 
     record = replace(build_record(), **{"query_budget": 5, **changes})
     record.books["bank-01"] = {}
     return extend_record(*submissions, *faults, record=record)
+
+
+def query_after_attempts(attempt: int, status: int) -> Record:
+    """With a budget of two, a check gets `status` after another has ended at `attempt`."""
+    request = {**REQUEST, "contributors": ["bank-01"]}
+    problem = {"bank": "bank-01", "detail": "the query budget for this borrower is exhausted"}
+    response = {**QUEUED, "job_id": "other"} if status == 202 else problem
+    record = replace(build_record(build_success(attempt=attempt)), query_budget=2)
+    record.books["bank-01"], record.exchanges[1].request = {}, request
+    later = build_exchange("submit", 102, status, response, subject="other", request=request)
+    return extend_record(later, record=record)
+
+
+def fail_after_acknowledgement(time: float, attempt: int, *faults: str) -> Record:
+    """The job omits a bank whose book is refused from `time`. It ends at 100.5."""
+    verdict = {**VERDICT, "complete": False}
+    result = build_success(attempt=attempt, verdict=verdict, missing_contributors=["bank-01"])
+    record = replace(build_record(result), book_changes=[BookChange("bank-01", time, time, None)])
+    record.books |= {"bank-01": {}, "bank-02": {}}
+    record.exchanges[1].request = WIDE_REQUEST
+    return extend_record(*(Event(99, "fault", fault) for fault in faults), record=record)
+
+
+def read_later_book(attempt: int) -> Record:
+    """The verdict needs a book that is installed after the 202."""
+    record = build_record(build_success(attempt=attempt))
+    return replace(change_book(record.books[BANK], 100.4, record), books={BANK: {}})
 
 
 def delay_acknowledgement(outage: float) -> Record:
@@ -359,6 +388,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P4 former secret kept": lambda: rotate_secret(BOTH_SECRETS, 96),
     "P5 key of no added group": lambda: extend_key_set([], ADDED_KEY),
     "P5 added key changed": lambda: extend_key_set([1], ADDED_KEY, ADDED_KEY | {"use": "sig"}),
+    "P5 fourth attempt": lambda: build_record(build_success(attempt=3)),
     "P5 wrong key": lambda: build_record(build_success(OTHER_KEY)),
     "P5 other request signed": lambda: build_record(build_success(request_key=VERDICT_KEY)),
     "P5 other verdict signed": lambda: build_record(build_success(bits=7)),
@@ -377,6 +407,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P10 repeated nonce": add_second_job,
     "P11 wrong bit": lambda: build_record(build_success(bits=7, verdict=APPROVAL)),
     "P11 replaced book": lambda: change_book({}, 99),
+    "P11 later book in the first attempt": lambda: read_later_book(0),
     "P11 refused book": lambda: change_book(None, 99),
     "P11 incomplete approval": lambda: omit_banks(["bank-01"], WIDE_REQUEST, is_approved=True),
     "inputs lost": lambda: expire_job("inputs"),
@@ -386,6 +417,10 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "audit other job": lambda: audit_contribution(f"{BANK} other"),
     "absences one agent down": lambda: replace(
         omit_banks(["bank-01"], WIDE_REQUEST), agents_per_bank=2
+    ),
+    "absences outage after the result": lambda: fail_after_acknowledgement(100.6, 1),
+    "absences outage after the only lease": lambda: fail_after_acknowledgement(
+        100.4, 0, "webhook error at bank-00"
     ),
     "absences listed contributor": lambda: omit_banks(["bank-01"], REQUEST),
     "absences two of three": lambda: omit_banks(["bank-01", "bank-02"], WIDE_REQUEST),
@@ -408,6 +443,8 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "feeds job missing": lambda: add_page("list", ""),
     "feeds job repeated": lambda: add_page("list", "", build_success(), build_success()),
     "budget exceeded": exceed_budget,
+    "budget exceeded after a second attempt": lambda: query_after_attempts(1, 202),
+    "budget exhausted by one attempt": lambda: query_after_attempts(0, 424),
     "budget exhausted early": lambda: refuse_for_budget(3),
     "budget exhausted early without a fault": lambda: refuse_for_budget(4, has_fault=False),
     "budget exhausted by a crash": lambda: refuse_for_budget(2, query_budget=3),
@@ -505,16 +542,12 @@ def test_seed_in_two_files_is_found(tmp_path: Path) -> None:
     assert len(list(find_shared_seeds(paths))) == 1
 
 
-@pytest.mark.parametrize(
-    ("uses_batches", "outage_time", "is_allowed"),
-    [(True, 100.4, True), (True, 100.6, False), (False, 100.4, False)],
-)
-def test_only_a_batch_omits_a_bank_that_fails_between_acknowledgement_and_result(
-    outage_time: float, *, uses_batches: bool, is_allowed: bool
-) -> None:
-    record = replace(
-        omit_banks(["bank-01"], WIDE_REQUEST),
-        events=[Event(outage_time, "outage_start", "bank-01")],
-        uses_batches=uses_batches,
-    )
-    assert ("absences" not in find_violations(History(record))) == is_allowed
+def test_job_that_is_collected_again_reads_later_books_and_costs_another_unit() -> None:
+    assert "P11" not in find_violations(History(read_later_book(1)))
+    for record in (
+        fail_after_acknowledgement(100.4, 1),
+        fail_after_acknowledgement(100.4, 0, "kill worker:0:0"),
+    ):
+        assert "absences" not in find_violations(History(record))
+    for record in query_after_attempts(1, 424), query_after_attempts(0, 202):
+        assert "budget" not in find_violations(History(record))

@@ -144,8 +144,8 @@ def test_inputs_of_a_retried_job_survive_the_loss_of_two_replicas(tmp_path: Path
         tmp_path, lose_inputs, duration=0, agents_per_bank=2, max_audit_round_count=1
     )
     assert any(job.submissions[0].status is None for job in history.jobs.values())
-    # With batches, a replica stores only the encrypted request, in its log.
-    assert history.record.scanned_bytes["raft" if history.record.uses_batches else "inputs"] > 0
+    # A replica's log has the encrypted requests.
+    assert history.record.scanned_bytes["raft"] > 0
     assert history.record.scanned_bytes["seed-tables"] > 0
 
 

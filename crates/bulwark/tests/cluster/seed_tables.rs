@@ -10,8 +10,8 @@ use crate::support::{
     fetch_metric, parse_node, wait_until,
 };
 
-/// The length of a position without seeds, for one candidate.
-const SECTION_LENGTH: f64 = 482.0;
+/// The length of an input without seeds that has one position.
+const INPUT_LENGTH: f64 = 581.0;
 
 /// Runs approved checks until bank 1 seals a position without seeds.
 async fn wait_for_short_position(cluster: &LocalCluster, key_prefix: &str) {
@@ -23,7 +23,7 @@ async fn wait_for_short_position(cluster: &LocalCluster, key_prefix: &str) {
         let (key, earlier_count) = (format!("{key_prefix}-{check_count}"), count_bytes().await);
         let document = desk.run_check(&key, &build_request(&key)).await;
         assert_approved(&document, &desk.fetch_jwks().await);
-        [1.0, 2.0].contains(&((count_bytes().await - earlier_count) / SECTION_LENGTH))
+        count_bytes().await - earlier_count == INPUT_LENGTH
     })
     .await;
 }
