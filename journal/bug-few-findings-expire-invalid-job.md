@@ -15,5 +15,5 @@ lacks the input's key.
 `two_wrong_macs_among_four_members_are_invalid` is new. Both are in `crates/worker/tests/inputs.rs`.
 
 **Cost.** Four more messages for each finding. While two members are down, one member's claim fails a job, as its wrong shares already can. A member of
-b509b2b tells only its coordinator, so a job whose only findings are those of such members is still released. So is one whose other readers are
-live and lack its blocks.
+b509b2b tells only its coordinator, so a job whose only findings are those of such members is still released. So was one whose other readers are
+live and [lack its blocks](bug-missing-blocks-expire-invalid-job.md).

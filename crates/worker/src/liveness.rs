@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId, job::BlockRange};
 
 use crate::{
     MemberSet, Message,
@@ -75,6 +75,16 @@ impl Liveness {
     pub(crate) fn get_held_end(&self, member: u8, epoch: EpochId) -> u64 {
         let stock = &self.get_heartbeat(member).stock;
         (stock.iter().find(|entry| entry.range.epoch == epoch)).map_or(0, |entry| entry.range.end)
+    }
+
+    /// Returns whether `finders`, which have found an error in a row's inputs, leave fewer than three live
+    /// members that have confirmed its `blocks`. Coordinator and signers decide a rejection by this one rule.
+    pub(crate) fn is_rejection_due(&self, finders: MemberSet, blocks: BlockRange) -> bool {
+        let holds_blocks = |member| self.get_held_end(member, blocks.epoch) >= blocks.end;
+        !finders.is_empty()
+            && !(self.live_members - finders)
+                .filter(holds_blocks)
+                .is_quorum()
     }
 
     /// Returns the live members that are not shutting down.

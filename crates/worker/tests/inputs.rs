@@ -13,7 +13,10 @@ use bulwark_types::{
     job::{FailureReason, Outcome},
     keys::RootSecret,
 };
-use bulwark_worker::message::LeaseId;
+use bulwark_worker::{
+    Message,
+    message::{BatchMessage, LeaseId},
+};
 use support::{
     World, get_member,
     ledger::{Batch, LEADER},
@@ -165,6 +168,37 @@ fn two_wrong_macs_among_four_members_are_invalid() {
         }
         assert_failure(&mut world, batch, FailureReason::InputInvalid);
     }
+}
+
+#[test]
+fn wrong_mac_is_invalid_if_one_member_is_down_and_another_lacks_the_blocks() {
+    for [finder_offset, restarted_offset] in [[0, 1], [1, 2], [2, 1], [3, 2]] {
+        // Four members generate nothing, so the restarted one gets no blocks.
+        let mut world = World::start(14, 1);
+        world.kill_worker(world.get_follower(4));
+        world.boot_worker(world.get_follower(restarted_offset));
+        world.run_for(to_duration(1000));
+        let mut batch = world.build_batch(1);
+        alter_mac(&mut batch, 0, world.get_follower(finder_offset).member);
+        assert_failure(&mut world, batch, FailureReason::InputInvalid);
+        assert_eq!(world.ledger.list_release_reasons(), []);
+    }
+}
+
+#[test]
+fn member_that_returns_during_a_rejection_evaluates_the_row() {
+    let mut world = World::start(14, 1);
+    world.kill_worker(world.get_follower(4));
+    world.pause_worker(world.get_follower(3), to_duration(1050));
+    world.run_for(to_duration(1000));
+    // The first rejection gets no signature.
+    world.filter = Box::new(
+        |_, _, message| !matches!(message, Message::Batch(_, BatchMessage::Plan(_, plan)) if plan.is_rejection),
+    );
+    let mut batch = world.build_batch(1);
+    alter_mac(&mut batch, 0, world.get_follower(1).member);
+    world.submit_batch(batch);
+    world.assert_no_double_work(400);
 }
 
 fn alter_mac(batch: &mut Batch, input_index: usize, member: u8) {

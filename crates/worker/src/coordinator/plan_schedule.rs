@@ -9,7 +9,7 @@ use bulwark_messages::ledger_api::ReleaseReason;
 use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, MAX_ATTEMPT_COUNT, job::BlockRange};
 
 use super::planner::Planner;
-use crate::{context::Context, member_set::MemberSet, message::Abstention};
+use crate::{context::Context, liveness::Liveness, member_set::MemberSet, message::Abstention};
 
 /// A plan takes four and a half or five, and a lost segment or a small congestion window adds some.
 pub(super) const ROUND_TRIPS_PER_PLAN: u32 = 7;
@@ -118,13 +118,10 @@ impl PlanSchedule {
             });
         }
         let live_members = planner.liveness.get_live_members();
-        let mut candidates = live_members.filter(|member| match self.abstentions.get(&member) {
-            Some(&reason) => self.is_rejected && reason != Abstention::CannotSign,
-            None => true,
-        });
-        let must_reject = !self.is_rejected && !candidates.is_quorum() && self.is_input_invalid();
-        if must_reject {
-            self.is_rejected = true;
+        let mut candidates = live_members.filter(|member| !self.abstentions.contains_key(&member));
+        let was_rejected = self.is_rejected;
+        self.is_rejected = !candidates.is_quorum() && self.is_input_invalid(planner.liveness);
+        if self.is_rejected {
             candidates = live_members - self.select_abstainers(Abstention::CannotSign);
         }
         if !candidates.is_quorum() {
@@ -133,7 +130,9 @@ impl PlanSchedule {
         }
         self.is_blocked = false;
         let (active_members, blocks) = (self.get_active_members(), self.blocks);
-        let has_failed = has_timed_out || must_reject || !(active_members - candidates).is_empty();
+        let has_failed = has_timed_out
+            || was_rejected != self.is_rejected
+            || !(active_members - candidates).is_empty();
         if (has_failed || planner.count_defects(active_members, blocks) > self.defect_count)
             && let Some(members) = planner.choose_members(candidates, blocks, &self.plans)
         {
@@ -151,9 +150,11 @@ impl PlanSchedule {
     }
 
     /// A member that has replaced another cannot read earlier inputs, so two such prove nothing.
-    fn is_input_invalid(&self) -> bool {
-        !self.select_abstainers(Abstention::InvalidInput).is_empty()
-            || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM
+    fn is_input_invalid(&self, liveness: &Liveness) -> bool {
+        let [finders, unable_members] = [Abstention::InvalidInput, Abstention::Unreadable]
+            .map(|reason| self.select_abstainers(reason));
+        (!finders.is_empty() || unable_members.len() > GROUP_SIZE - GROUP_QUORUM)
+            && liveness.is_rejection_due(finders | unable_members, self.blocks)
     }
 
     /// Waits without a quorum, for a seed table, for the answers that may show the inputs invalid, and
@@ -171,7 +172,9 @@ impl PlanSchedule {
         {
             return Ok(());
         }
-        let unsupporting_members = select(Abstention::Unsupported) | select(Abstention::CannotSign);
+        let unsupporting_members = select(Abstention::Unsupported)
+            | select(Abstention::CannotSign)
+            | select(Abstention::InvalidInput);
         if (live_members - unsupporting_members).is_quorum() {
             let possible_members = MemberSet::ALL.filter(|member| {
                 (self.abstentions.get(&member))

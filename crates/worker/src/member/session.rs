@@ -305,16 +305,16 @@ impl Session {
                 > self.evaluation.get_lease().header.rows[row_index].deadline
     }
 
-    /// Returns whether this member has a finding against the row's inputs, or its peers' findings leave too few readers.
+    /// Returns whether this member has a finding against the row's inputs, or its peers' findings leave too few members.
     fn can_reject(&self, environment: &Environment, row_index: usize) -> bool {
         let finders =
             MemberSet::ALL.filter(|member| self.findings[usize::from(member)].contains(row_index));
-        let readers = environment.liveness.get_live_members() - finders;
+        let blocks = self.evaluation.get_lease().blocks;
         match self.evaluation.get_row_state(row_index) {
             RowState::Ready
             | RowState::Finished(_)
             | RowState::Blocked(RowError::Input(UnsealError::MissingTable(_))) => {
-                !finders.is_empty() && !readers.is_quorum()
+                environment.liveness.is_rejection_due(finders, blocks)
             }
             // A peer that does not know a retired key takes its MACs for wrong ones.
             RowState::Blocked(error) => convert_error(error).is_finding(),
