@@ -22,7 +22,7 @@ use std::{
 };
 
 use bulwark_types::{
-    book::{BookVersion, MAX_AS_OF_SKEW_MS},
+    book::{BookVersion, is_postdated},
     borrower_id::BorrowerId,
     time::Timestamp,
     topology::ClusterSettings,
@@ -148,8 +148,8 @@ impl CsvBook {
             // A copy can keep the modification time of an exporter whose clock is ahead, but not the change time.
             let changed_at = Timestamp((metadata.ctime() as u64).saturating_mul(1000))
                 .add_ms(metadata.ctime_nsec() as u64 / 1_000_000);
-            let max_as_of = changed_at.min(modified_at).add_ms(MAX_AS_OF_SKEW_MS);
-            book.version.is_postdated = book.statistics.as_of > Some(max_as_of);
+            book.version.is_postdated = (book.statistics.as_of)
+                .is_some_and(|as_of| is_postdated(as_of, changed_at.min(modified_at)));
             Ok(book)
         };
         read_file().map_err(|error: ReadError| error.with_path(path))

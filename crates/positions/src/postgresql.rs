@@ -16,6 +16,7 @@ mod copy;
 mod definitions;
 mod determinism;
 mod error;
+mod future_books;
 mod health;
 mod hosts;
 mod keys;
@@ -45,6 +46,7 @@ pub use self::commands::PostgresqlCommands;
 pub(crate) use self::mirror::register_counters;
 use self::{
     barrier::Barrier,
+    future_books::FutureBookFile,
     health::HealthChecker,
     hosts::Hosts,
     mirror::{HostList, Mirror},
@@ -77,6 +79,7 @@ struct SourceContext {
     max_age: Duration,
     snapshot_interval: Duration,
     data_directory: PathBuf,
+    future_books: FutureBookFile,
     /// Leaves `data_directory` unchanged.
     is_dry_run: bool,
 }
@@ -122,6 +125,7 @@ impl SourceContext {
             max_age,
             snapshot_interval,
             data_directory: data_directory.to_owned(),
+            future_books: FutureBookFile::open(data_directory)?,
             is_dry_run: false,
         })
     }

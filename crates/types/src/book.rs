@@ -37,6 +37,11 @@ pub struct BookVersion {
     pub is_postdated: bool,
 }
 
+/// Returns whether a book that existed at `time` cannot have every booking up to `as_of`.
+pub fn is_postdated(as_of: Timestamp, time: Timestamp) -> bool {
+    as_of > time.add_ms(MAX_AS_OF_SKEW_MS)
+}
+
 /// The `as_of` and the digest of each book that an agent has had before that time.
 pub type FutureBooks = BTreeSet<(Timestamp, [u8; 16])>;
 

@@ -3,7 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use bulwark_types::time::Timestamp;
+use bulwark_types::{
+    book::{BookRefusal, is_postdated},
+    time::Timestamp,
+};
 use metrics::gauge;
 use tokio::time::Instant;
 use tokio_postgres::SimpleQueryRow;
@@ -11,7 +14,6 @@ use tokio_postgres::SimpleQueryRow;
 use super::{
     catalog::{Column, Relation},
     columns::{Columns, LoanColumns, UNITS_PER_CENT, parse_cents, parse_units},
-    timing::MAX_AS_OF_LEAD,
 };
 use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
 
@@ -127,13 +129,17 @@ impl Control {
         self.as_of < self.read_at
     }
 
+    /// Returns whether `as_of` is in the future by the server's clock. The transaction began after `started_at`.
+    pub fn is_postdated(&self, started_at: Instant) -> bool {
+        let elapsed_ms = started_at.elapsed().as_millis() as u64;
+        is_postdated(self.as_of, self.read_at.add_ms(elapsed_ms))
+    }
+
     /// Fails if `as_of` is in the future or too old. The transaction began after `started_at`.
     pub fn build_expiry(&self, started_at: Instant, max_age: Duration) -> Result<Expiry> {
         ensure!(
-            Duration::from_millis(self.as_of.get_ms_since(self.read_at))
-                <= MAX_AS_OF_LEAD + started_at.elapsed(),
-            "as_of is {}, which is in the future by the server's clock",
-            self.as_of
+            !self.is_postdated(started_at),
+            BookRefusal::Future(self.as_of)
         );
         let expiry = Expiry {
             as_of: self.as_of,

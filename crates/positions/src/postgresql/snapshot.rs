@@ -171,6 +171,12 @@ async fn read_snapshot(
         .run_statements("COMMIT", SNAPSHOT_TIMEOUT)
         .await?;
 
+    // Before a standby's replay time replaces `as_of`, which would hide its lead.
+    context.future_books.check_book(
+        (control.as_of, book.get_digest()),
+        control.is_postdated(started_at),
+        context.is_dry_run,
+    )?;
     layout.check_copies(control.has_stored_as_of())?;
     ensure!(
         control.has_stored_as_of() || !host.may_be_copy,

@@ -30,8 +30,6 @@ pub const RESPONSE_MARGIN: Duration = Duration::from_millis(500);
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The default of `snapshot_interval_seconds`.
 pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(300);
-/// How far `as_of` may be ahead of the server's clock.
-pub const MAX_AS_OF_LEAD: Duration = Duration::from_secs(60);
 /// The least time for which the change log keeps a change.
 pub const CHANGE_RETENTION: Duration = Duration::from_secs(900);
 

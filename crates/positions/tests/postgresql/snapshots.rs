@@ -221,3 +221,34 @@ fn target_session_attrs_selects_the_host() {
     )
     .assert_balance(CUSTOMER, 500);
 }
+
+#[test]
+fn future_as_of_stays_refused_after_that_time_and_on_a_standby() {
+    let primary = Server::start();
+    primary.run_sql(&store_control("loans"));
+    let standby = primary.start_standby();
+    let servers = [&primary, &standby];
+    let sources = servers.map(|server| server.open_source(SNAPSHOTS));
+    for source in &sources {
+        source.assert_balance(DEBTOR, DEBT);
+    }
+    // A lead of 60 s is allowed.
+    primary.run_sql("UPDATE totals SET as_of = now() + interval '65 seconds'");
+    for source in &sources {
+        source.wait_until_refused("in the future");
+    }
+    primary.wait_until_true("SELECT as_of < now() + interval '59 seconds' FROM totals");
+    primary.run_sql(HEARTBEAT);
+    let sources = Vec::from_iter(
+        (sources.into_iter().zip(servers))
+            .map(|(source, server)| source.restart(&server.get_connection(), SNAPSHOTS)),
+    );
+    for source in &sources {
+        source.assert_refused("in the future");
+        assert_eq!(source.inner.subscribe_versions().borrow().active, None);
+    }
+    primary.run_sql(&store_totals("loans"));
+    for source in &sources {
+        source.assert_balance(DEBTOR, DEBT);
+    }
+}

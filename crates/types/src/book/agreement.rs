@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use super::{
     BookClaim, BookReport, BookStatus, BookVersion, BookVersions, FollowerTable, FutureBooks,
-    MAX_AS_OF_SKEW_MS, NewestBook,
+    MAX_AS_OF_SKEW_MS, NewestBook, is_postdated,
 };
 use crate::{ids::ShardId, keys::RootSecret, time::Timestamp, wire};
 
@@ -124,7 +124,7 @@ impl BookAgreement {
         if let Some(ledger_time) = ledger_time {
             self.ledger_time = ledger_time;
             for book in versions.active.into_iter().chain(versions.staged) {
-                if book.as_of > ledger_time.add_ms(MAX_AS_OF_SKEW_MS) {
+                if is_postdated(book.as_of, ledger_time) {
                     has_changed |= self.future_books.insert((book.as_of, book.digest));
                 }
             }
