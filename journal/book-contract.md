@@ -58,3 +58,11 @@ and after a switch.
   a row, mostly stalls at those two hashes. Smaller batches and a cheaper content hash gained nothing beyond the noise of that host.
 - Lookups wait about half a second after the rename of a switch, while the agent hashes the 1 GB file, as at 1ae7cd0. On a real cluster of six banks, 451 of 451
   checks at 20/s were complete and right during the switch of 20 million loans.
+
+## Joint checks and funded loans
+
+A lookup takes the applicants of several checks and the funded loans together, and answers from one book. With two calls, a switch in between could report a loan as booked beside a position that lacks it.
+The index is unchanged, at 54 bytes for each pair of a loan and a holder.
+
+Equal rows of two holders under one `loan_id` counted once in any book. In a plain book that numbers each borrower's loans from 1, that undercounted a couple with equal loans. Now one repeated `loan_id` anywhere
+makes every row count, and no funded loan is found. Counting every row of every plain book was rejected, since a trial cluster could then show no shared loan.

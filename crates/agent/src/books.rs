@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_contributor::Positions;
-use bulwark_positions::{Lookup, Position, PositionError};
+use bulwark_positions::{Lookup, LookupRequest, Position, PositionError};
 use bulwark_types::{
     book::{BookAgreement, BookClaim, BookRefusal, BookVersion},
     borrower_id::BorrowerId,
@@ -79,22 +79,31 @@ impl Agent {
         borrower_ids: &[&BorrowerId],
         shard: ShardId,
     ) -> Result<Positions, LookupError> {
+        let request = LookupRequest {
+            applicants: &Vec::from_iter(borrower_ids.chunks(1)),
+            funded_loans: &[],
+        };
+        let (Lookup { positions, .. }, book_claim) = self.read_joint_book(request, shard).await?;
+        Ok(Positions {
+            amounts: Vec::from_iter(positions.iter().map(Position::get_amounts)).into(),
+            book_claim,
+        })
+    }
+
+    /// Answers `request` from one book, and returns the claim under which `shard` admits that book.
+    pub async fn read_joint_book(
+        &self,
+        request: LookupRequest<'_>,
+        shard: ShardId,
+    ) -> Result<(Lookup, Option<BookClaim>), LookupError> {
         let mut refused_version = None;
         loop {
-            let Lookup { positions, version } = self
-                .contributor
-                .positions
-                .get_positions(borrower_ids)
-                .await?;
-            let build_positions = |book_claim| Positions {
-                amounts: Vec::from_iter(positions.iter().map(Position::get_amounts)).into(),
-                book_claim,
-            };
-            let Some(version) = version else {
-                return Ok(build_positions(None));
+            let lookup = self.contributor.positions.read_book(request).await?;
+            let Some(version) = lookup.version else {
+                return Ok((lookup, None));
             };
             match self.claim_book(version, shard).await {
-                Ok(claim) => return Ok(build_positions(Some(claim))),
+                Ok(claim) => return Ok((lookup, Some(claim))),
                 // The source may have switched since the lookup, or have a copy of the newest book.
                 Err(BookRefusal::Superseded { .. })
                     if refused_version.replace(version) != Some(version) =>

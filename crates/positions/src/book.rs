@@ -129,9 +129,12 @@ impl Book {
             };
             match holdings.iter().any(is_confusable) {
                 true => Some(Position::UNUSABLE),
-                false => sum_holdings(holdings, self.amount_rules, |holding| {
-                    borrowers.contains(&holding.borrower)
-                }),
+                false => sum_holdings(
+                    holdings,
+                    self.amount_rules,
+                    self.has_unique_loan_ids(),
+                    |holding| borrowers.contains(&holding.borrower),
+                ),
             }
         });
         positions.reduce(|mut sum, position| {
@@ -163,6 +166,11 @@ impl Book {
         self.conflicting_hashes.contains(&borrower.get_hash())
     }
 
+    /// One repeated `loan_id` in a plain book shows that the column does not identify loans.
+    fn has_unique_loan_ids(&self) -> bool {
+        self.repeated_loan.is_none()
+    }
+
     fn find_holdings(&self, loan: LoanKey) -> &[Holding] {
         (self.holdings.get_partition(loan.get_hash())).find_entries(loan, |holding| holding.loan)
     }
@@ -170,8 +178,9 @@ impl Book {
     /// Returns whether the book has `loan_id` with a positive balance that counts for all its holders.
     pub fn has_loan_with_balance(&self, loan_id: &str) -> bool {
         let holdings = self.find_holdings(LoanKey::new(loan_id));
-        holdings.iter().all(Holding::is_attributed)
-            && sum_holdings(holdings, self.amount_rules, |_| true)
+        self.has_unique_loan_ids()
+            && holdings.iter().all(Holding::is_attributed)
+            && sum_holdings(holdings, self.amount_rules, true, |_| true)
                 .is_some_and(|position| position.is_usable() && position.get_amounts()[0] > 0)
     }
 
@@ -242,7 +251,7 @@ impl Book {
         &self,
         totals: [Option<i128>; VALUE_COUNT],
     ) -> Result<(), BookError> {
-        self.totals.check_sums(totals, self.repeated_loan.is_none())
+        self.totals.check_sums(totals, self.has_unique_loan_ids())
     }
 
     /// Lists the loans that only one of the books has, or whose rows differ.

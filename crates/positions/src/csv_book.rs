@@ -43,7 +43,8 @@ pub use self::{
     summary::Control,
 };
 use crate::{
-    Book, BookBuilder, BookError, BookRules, BookStatistics, LoanKey, Position, config::CsvConfig,
+    Book, BookBuilder, BookError, BookRules, BookStatistics, LoanKey, Lookup, LookupRequest,
+    Position, config::CsvConfig,
 };
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 1000;
@@ -283,17 +284,12 @@ impl CsvBook {
 
     /// Returns the position of `borrower_id`, which is zero if the file has no row for it.
     pub fn get_position(&self, borrower_id: &BorrowerId) -> Position {
-        self.get_joint_position(&[borrower_id])
+        self.book.get_position(borrower_id)
     }
 
-    /// Returns the sums over the loans that any of `borrower_ids` holds. A shared loan counts once.
-    pub fn get_joint_position(&self, borrower_ids: &[&BorrowerId]) -> Position {
-        self.book.get_joint_position(borrower_ids)
-    }
-
-    /// Returns whether the file has `loan_id` with a positive balance that counts for all its holders.
-    pub fn has_loan_with_balance(&self, loan_id: &str) -> bool {
-        self.book.has_loan_with_balance(loan_id)
+    /// Answers `request` from this file's loans.
+    pub fn answer_request(&self, request: LookupRequest<'_>) -> Lookup {
+        request.read_book(&self.book, Some(self.get_version()))
     }
 
     pub(super) fn get_rules(&self) -> &BookRules {

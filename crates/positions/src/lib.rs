@@ -7,6 +7,7 @@ mod book;
 mod contract;
 mod csv_book;
 mod csv_file;
+mod lookup;
 mod position;
 mod postgresql;
 mod source;
@@ -20,6 +21,7 @@ pub use contract::{
 };
 pub use csv_book::{CsvBook, CsvError, CsvStatistics};
 pub use csv_file::{BookGuard, CsvFile, get_staged_path};
-pub use position::{AMOUNT_COLUMNS, Lookup, Position};
+pub use lookup::{FundedLoan, Lookup, LookupRequest};
+pub use position::{AMOUNT_COLUMNS, Position};
 pub use postgresql::{PostgresqlCommands, PostgresqlError, PostgresqlSource};
 pub use source::{PositionError, PositionSource};

@@ -1,7 +1,7 @@
 //! A borrower's debt at one bank. An amount that could not be read is out of range, never zero.
 
 use bulwark_sealing::VALUE_COUNT;
-use bulwark_types::{MAX_AMOUNT_CENTS, book::BookVersion};
+use bulwark_types::MAX_AMOUNT_CENTS;
 use zeroize::ZeroizeOnDrop;
 
 /// The names of a position's amounts, in the order in which they are sealed.
@@ -38,25 +38,20 @@ impl Position {
         }
     }
 
-    /// Adds `other`. A sum above the maximum stays one cent above it, so that it cannot wrap around
+    /// Adds `amounts`. A sum above the maximum stays one cent above it, so that it cannot wrap around
     /// the field and the circuit reports `input_out_of_range`.
-    pub(crate) fn add_position(&mut self, other: &Self) {
-        for (sum, amount) in self.0.iter_mut().zip(other.0) {
+    pub fn add_amounts(&mut self, amounts: [u64; VALUE_COUNT]) {
+        for (sum, amount) in self.0.iter_mut().zip(amounts) {
             *sum = sum.saturating_add(amount).min(MAX_AMOUNT_CENTS + 1);
         }
+    }
+
+    pub(crate) fn add_position(&mut self, other: &Self) {
+        self.add_amounts(other.0);
     }
 
     /// Returns the sums, in the order of [`AMOUNT_COLUMNS`].
     pub fn get_amounts(&self) -> [u64; VALUE_COUNT] {
         self.0
     }
-}
-
-/// The answer of a source about some borrowers, from one book.
-pub struct Lookup {
-    /// For each borrower: zero if the bank has no record, and [`Position::UNUSABLE`] after any fault that
-    /// depends on the borrower.
-    pub positions: Vec<Position>,
-    /// Of the book that answered. A source that is always current has none.
-    pub version: Option<BookVersion>,
 }

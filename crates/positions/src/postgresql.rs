@@ -39,7 +39,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_types::{book::BookVersions, borrower_id::BorrowerId, topology::Topology};
+use bulwark_types::{book::BookVersions, topology::Topology};
 use tokio::{sync::watch, task::JoinSet, time::sleep};
 
 pub use self::commands::PostgresqlCommands;
@@ -53,7 +53,7 @@ use self::{
     timing::{DEFAULT_SNAPSHOT_INTERVAL, POLL_INTERVAL, RETRY_DELAY},
 };
 use crate::{
-    BookRules, Lookup,
+    BookRules, Lookup, LookupRequest,
     config::{ExpectedMeans, PostgresqlConfig, PostgresqlMode},
 };
 
@@ -189,17 +189,11 @@ impl PostgresqlSource {
         })
     }
 
-    /// Returns the positions of `borrower_ids`, after one barrier. Neither an error nor a wait depends on them.
-    pub async fn get_positions(
-        &self,
-        borrower_ids: &[&BorrowerId],
-    ) -> Result<Lookup, PostgresqlError> {
+    /// Answers `request` after one barrier. Neither an error nor a wait depends on it.
+    pub async fn read_book(&self, request: LookupRequest<'_>) -> Result<Lookup, PostgresqlError> {
         let rules = self.context.build_rules(&self.topology.borrow())?;
         let active = self.barrier.wait_for_book(&rules).await?;
-        Ok(Lookup {
-            positions: (borrower_ids.iter().map(|id| active.book.get_position(id))).collect(),
-            version: active.date.map(|(version, _)| version),
-        })
+        Ok(request.read_book(&active.book, active.date.map(|(version, _)| version)))
     }
 
     /// Returns the error that a lookup would get now, if any.

@@ -3,14 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_types::{
-    book::{BookVersion, BookVersions},
-    borrower_id::BorrowerId,
-};
+use bulwark_types::book::{BookVersion, BookVersions};
 use tokio::sync::watch;
 
 use crate::{
-    CsvError, CsvFile, Lookup, Position, PostgresqlError, PostgresqlSource,
+    CsvError, CsvFile, Lookup, LookupRequest, Position, PostgresqlError, PostgresqlSource,
     config::PositionSourceConfig,
 };
 
@@ -71,21 +68,17 @@ impl PositionSource {
         Ok(source)
     }
 
-    /// Returns the positions of `borrower_ids`.
-    pub async fn get_positions(
-        &self,
-        borrower_ids: &[&BorrowerId],
-    ) -> Result<Lookup, PositionError> {
-        let (positions, version) = match &self.0 {
-            Backend::Empty => (vec![Position::default(); borrower_ids.len()], None),
-            Backend::Csv(file) => {
-                let book = file.get_book().await?;
-                let positions = borrower_ids.iter().map(|id| book.get_position(id));
-                (positions.collect(), Some(book.get_version()))
-            }
-            Backend::Postgresql(source) => return Ok(source.get_positions(borrower_ids).await?),
-        };
-        Ok(Lookup { positions, version })
+    /// Answers `request` from one book.
+    pub async fn read_book(&self, request: LookupRequest<'_>) -> Result<Lookup, PositionError> {
+        Ok(match &self.0 {
+            Backend::Empty => Lookup {
+                positions: vec![Position::default(); request.applicants.len()],
+                is_booked: vec![false; request.funded_loans.len()],
+                version: None,
+            },
+            Backend::Csv(file) => file.get_book().await?.answer_request(request),
+            Backend::Postgresql(source) => source.read_book(request).await?,
+        })
     }
 
     /// Returns the versions of the books that the source has validated, or `None` if its books have none.

@@ -150,7 +150,13 @@ pub fn run_benchmark(workload: Workload, options: Options) -> Result<()> {
     let run_lookups = |name: &str, seconds: u64| {
         let get_position = |id| {
             let source = source.inner.clone();
-            async move { Ok(source.get_positions(&[&id]).await?.positions.remove(0)) }
+            async move {
+                let request = bulwark_positions::LookupRequest {
+                    applicants: &[&[&id]],
+                    funded_loans: &[],
+                };
+                Ok(source.read_book(request).await?.positions.remove(0))
+            }
         };
         let writer = writer_runtime.spawn(run_writer(
             server.get_owner_connection(),

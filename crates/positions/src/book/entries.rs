@@ -199,16 +199,18 @@ pub fn check_loan(holdings: &[Holding]) -> Result<(), BookError> {
 }
 
 /// Returns what the selected ones of the `holdings` with one key owe together, unless none is selected.
-/// A loan counts once. In a plain book the key can be that of several loans, and then every row counts.
+/// A loan counts once. Without `has_unique_loan_ids`, equal rows with one key can be distinct loans, so every row counts.
 pub fn sum_holdings(
     holdings: &[Holding],
     amount_rules: AmountRules,
+    has_unique_loan_ids: bool,
     is_selected: impl Fn(&Holding) -> bool,
 ) -> Option<Position> {
     let mut positions = (holdings.iter().filter(|holding| is_selected(holding)))
         .map(|holding| amount_rules.build_position(holding.amounts));
     let mut sum = positions.next()?;
-    if find_loan_fault(holdings).is_some() {
+    let mut rows = (holdings.iter()).filter(|holding| holding.amounts.is_first_holder());
+    if !has_unique_loan_ids && rows.nth(1).is_some() {
         positions.for_each(|position| sum.add_position(&position));
     }
     Some(sum)

@@ -2,7 +2,7 @@
 
 use bulwark_sealing::VALUE_COUNT;
 
-use super::entries::{AmountRules, Holding, sum_holdings};
+use super::entries::{AmountRules, Holding, check_loan, sum_holdings};
 use crate::{
     contract::{BookError, BookRules, LoanFault},
     position::AMOUNT_COLUMNS,
@@ -61,9 +61,12 @@ impl Totals {
             ..=1 => totals.row_sums,
             row_count => totals.row_sums.map(|sum| sum / i128::from(row_count)),
         };
-        if let Some(position) =
-            sum_holdings(holdings, amount_rules, |holding| !holding.is_attributed())
-        {
+        if let Some(position) = sum_holdings(
+            holdings,
+            amount_rules,
+            check_loan(holdings).is_ok(),
+            |holding| !holding.is_attributed(),
+        ) {
             totals.unattributed_loan_count = 1;
             // The largest amount counts, so that a payment without a balance is limited too.
             totals.unattributed_cents = match position.get_amounts().into_iter().max() {

@@ -47,7 +47,73 @@ fn one_refusal_lists_everything_that_a_former_export_must_add() {
     let settings = "ignored_columns = ['branch', 'loan_id']\nco_borrower_columns = ['spouse']";
     let book = parse_text(&text, settings).unwrap();
     assert_eq!(get_amounts(&book, "b-2"), DEBT);
-    assert!(book.has_loan_with_balance("L1") && !book.has_loan_with_balance("L2"));
+    assert_eq!(
+        read_book(&book, &[], &[("L1", 0), ("L2", 0)]).1,
+        [true, false]
+    );
+}
+
+/// Returns the joint balance of `borrower_ids`, and for each `loan_id` and time of funding whether it is booked.
+fn read_book(book: &CsvBook, borrower_ids: &[&str], loans: &[(&str, u64)]) -> (u64, Vec<bool>) {
+    let schemes = &book.get_rules().id_schemes;
+    let ids = Vec::from_iter(
+        borrower_ids
+            .iter()
+            .map(|id| schemes.parse_request(id).unwrap()),
+    );
+    let loans = loans.iter().map(|&(loan_id, time)| crate::FundedLoan {
+        loan_id,
+        funded_at: Timestamp(time),
+    });
+    let lookup = book.answer_request(LookupRequest {
+        applicants: &[&Vec::from_iter(&ids)],
+        funded_loans: &Vec::from_iter(loans),
+    });
+    (lookup.positions[0].get_amounts()[0], lookup.is_booked)
+}
+
+#[test]
+fn shared_loan_counts_once_and_funded_loan_needs_a_later_book() {
+    let rows =
+        "L1,b-2,400,0,1,b-3\nL2,b-2,400,0,1,\nL2,b-4,400,0,1,\nL3,b-5,400,0,1,\nL4,b-5,0,0,0,";
+    let book = parse_text(
+        &build_text(",spouse", rows),
+        "co_borrower_columns = ['spouse']",
+    )
+    .unwrap();
+    let loans = [
+        ("L1", AS_OF_MS),
+        ("L1", AS_OF_MS + 1),
+        ("L4", 0),
+        ("L5", 0),
+        ("", 0),
+    ];
+    assert_eq!(
+        read_book(&book, &["b-2", "b-3", "b-4", "b-5"], &loans),
+        (1200, vec![true, false, false, false, false])
+    );
+}
+
+#[test]
+fn plain_book_never_takes_equal_loans_for_a_shared_one() {
+    let settings = "require_totals = false\nco_borrower_columns = ['spouse']";
+    for (loan_column, rows, expected) in [
+        ("", "b-2,400,0,1,\nb-3,400,0,1,", (800, false)),
+        ("", "b-2,400,0,1,b-3", (400, false)),
+        ("loan_id,", ",b-2,400,0,1,\n,b-3,400,0,1,", (800, false)),
+        ("loan_id,", "1,b-2,400,0,1,\n1,b-3,400,0,1,", (400, true)),
+        // The last two rows show that each borrower's loans are numbered from 1.
+        (
+            "loan_id,",
+            "1,b-2,400,0,1,\n1,b-3,400,0,1,\n2,b-2,20,0,1,\n2,b-3,3,0,1,",
+            (823, false),
+        ),
+    ] {
+        let book =
+            parse_text(&format!("{loan_column}{HEADER},spouse\n{rows}\n"), settings).unwrap();
+        let (balance, is_booked) = read_book(&book, &["b-2", "b-3"], &[("1", 0)]);
+        assert_eq!((balance, is_booked[0]), expected, "{rows}");
+    }
 }
 
 #[test]
@@ -103,6 +169,11 @@ fn reversed_sign_in_a_row_without_a_payment_is_not_zero_debt() {
         message
             .unwrap()
             .contains("set allow_credit_balances = true")
+    );
+    let text = build_text("", "L1,b-1,2500,0,0\nL2,b-2,987,0,1").replace(",2500,", ",-2500,");
+    assert_refused(
+        parse_text(&text, "allow_credit_balances = true"),
+        "control total",
     );
     assert_eq!(read_amounts("2500", ""), (Some([2500, 0, 0]), None));
     assert_eq!(

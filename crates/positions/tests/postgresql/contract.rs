@@ -1,5 +1,8 @@
 //! The columns, types and settings that a source accepts, and what its errors reveal.
 
+use bulwark_positions::FundedLoan;
+use bulwark_types::time::Timestamp;
+
 use crate::support::*;
 
 fn define_columns(columns: &str) -> String {
@@ -295,4 +298,41 @@ fn check_database_reports_what_an_agent_would_and_writes_nothing() {
     for name in ["postgresql-timelines.json", "postgresql-tables"] {
         assert!(!server.get_directory().join(name).exists());
     }
+}
+
+#[test]
+fn joint_position_and_funded_loans_are_from_one_book() {
+    let server = Server::start();
+    // The loans 1 and 2 are equal. The loan 2 gets a second holder.
+    server.run_sql(&format!(
+        "ALTER TABLE loans DROP CONSTRAINT loans_pkey; CREATE INDEX ON loans (id);
+         INSERT INTO loans VALUES (2, '{CUSTOMER}', 400, 4), (5, '{CUSTOMER}', 0, 0)"
+    ));
+    let follower = server.install_and_follow(FOLLOW);
+    let snapshots = server.open_source("mode = 'snapshots'\nmax_age_seconds = 3600");
+    let as_of = wait_until(|| snapshots.look_up(DEBTOR))
+        .version
+        .unwrap()
+        .as_of;
+    let loans = [
+        ("2", as_of),
+        ("2", as_of.add_ms(1)),
+        ("4", Timestamp(0)),
+        ("5", as_of),
+    ]
+    .map(|(loan_id, funded_at)| FundedLoan { loan_id, funded_at });
+    let read_book = |source: &Source| {
+        let lookup = wait_until(|| source.read_book(&[DEBTOR, CUSTOMER, APPLICANT], &loans));
+        (lookup.positions[0].get_amounts()[0], lookup.is_booked)
+    };
+    assert_eq!(read_book(&follower), (1300, vec![true, true, false, false]));
+    server.run_sql(NEW_LOAN);
+    assert_eq!(
+        read_book(&follower),
+        (1300 + NEW_DEBT, vec![true, true, true, false])
+    );
+    assert_eq!(
+        read_book(&snapshots),
+        (1300, vec![true, false, false, false])
+    );
 }

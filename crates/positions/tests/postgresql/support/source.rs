@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bulwark_node::agent_config::PostgresqlConfig;
-use bulwark_positions::{Lookup, PostgresqlCommands, PostgresqlSource};
+use bulwark_positions::{FundedLoan, Lookup, LookupRequest, PostgresqlCommands, PostgresqlSource};
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes},
     testing::generate_topology,
@@ -190,10 +190,21 @@ impl Source {
     }
 
     pub fn look_up(&self, borrower_id: &str) -> Result<Lookup, String> {
-        (self
-            .runtime
-            .block_on(self.inner.get_positions(&[&self.parse_id(borrower_id)])))
-        .map_err(|error| error.to_string())
+        self.read_book(&[borrower_id], &[])
+    }
+
+    /// Looks up one check with the applicants `borrower_ids`.
+    pub fn read_book(
+        &self,
+        borrower_ids: &[&str],
+        funded_loans: &[FundedLoan],
+    ) -> Result<Lookup, String> {
+        let ids = Vec::from_iter(borrower_ids.iter().map(|id| self.parse_id(id)));
+        let request = LookupRequest {
+            applicants: &[&Vec::from_iter(&ids)],
+            funded_loans,
+        };
+        (self.runtime.block_on(self.inner.read_book(request))).map_err(|error| error.to_string())
     }
 
     pub fn read_balance(&self, borrower_id: &str) -> Result<u64, String> {
