@@ -23,3 +23,11 @@ what their parser entry point applied. Patterns became the equivalent templates,
 | `all_spellings_of_a_scheme_share_their_debt_and_a_budget_that_outlasts_a_change` | `011-24567` without its zero is the debtor's ID. Its check now fails by default, and is approved under `has_exact_ids`. |
 | `age_and_version_of_an_export_depend_on_its_as_of_and_not_on_its_modification_time` | It also asserts that a modification time before `as_of` marks the book as postdated. |
 | `future_book_locks_no_bank_out` | The agent restarts before it gets a wrong ledger time, since it would otherwise remember the book and report nothing. |
+
+## Review
+
+Model-reviewed independently, against the parser's tests at 1ae7cd0 and the names of all its CSV tests. Each removed test has a successor. The successors of the tests of stamps were checked only for their existence.
+
+- The successor of `reversed_sign_in_a_row_without_a_payment_is_not_zero_debt` had lost an assertion: a reversed sign under right totals refuses the book. It is restored, with `allow_credit_balances`.
+- That case, the three of a joint holder in a note, and the truncation are fixed for deployed books only. A plain book still hides that debt, which the manual states, and only the truncation has a test of it.
+- `011-24567` now fails by default. That is stricter, and its former result is still asserted under `has_exact_ids`.

@@ -14,3 +14,13 @@ The setting `tables` is gone ([the design](bug-postgresql-unnamed-changes.md)). 
 | `reloads::view_of_a_renamed_table_is_refused` | Kept, without the case of an undeclared key, which now equals the first |
 | `contract::check_database_reports_what_an_agent_would_and_writes_nothing` | Kept. A `LIMIT` causes the note. |
 | `test_snapshot_reports_a_change_that_the_log_did_not_name` | Kept, with a balance that is within `expected_mean_cents` |
+
+## Review
+
+Model-reviewed independently: `lineage.rs`, `keys.rs`, `terms.rs`, the installed SQL, and the changes of the Rust tests above. The reading found no view whose key misses a change. It covered outer and lateral joins,
+set operations, a `WITH` query with two uses, windows, `HAVING`, grouping sets, casts, collations and row security.
+
+Two tests were weaker than their promise, and are now stricter:
+
+- Each random commit of `keys.rs` changed one table, so none tested the invariant for a path on which several rows change. Every second commit now changes three rows of any tables. Five views are new: `EXCEPT`, a shared `WITH` query, `HAVING`, `ROLLUP` and `NOT IN`.
+- `key_has_the_same_text_under_any_settings_of_the_writer` also passed through snapshots. It now asserts that the log has only keys.

@@ -756,6 +756,39 @@ fn totals_row_with_a_number_in_its_id_cell_is_no_borrower() {
 }
 
 #[test]
+fn rounded_free_form_id_hides_no_debt() {
+    let debtor_id = "123456789012345678";
+    for cell in [
+        "1.23457E+17",
+        "\"1,23457E+17\"",
+        "1.2345678901234568e+17",
+        "1E+17",
+    ] {
+        assert_refused(
+            parse_rows(&format!("{cell},{DEBT_CELLS}")),
+            "scientific notation",
+        );
+    }
+    for cell in [
+        "123456789012345000",
+        "123456789012346000",
+        "123456789012345680",
+        "123456789012345680.0",
+        "\"123,456,789,012,346,000\"",
+        "123457000000000000",
+    ] {
+        let rows = format!("{cell},{DEBT_CELLS}\n{debtor_id},1,0,1");
+        let book = parse_rows(&rows).unwrap();
+        for id in [debtor_id, "0123456789012345678", "123456-789012-345678"] {
+            assert_eq!(get_amounts(&book, id), None, "{cell}, {id}");
+        }
+        assert_eq!(get_amounts(&book, "923456789012345678"), Some([0; 3]));
+        let book = parse_rows_with(&rows, "has_exact_ids = true").unwrap();
+        assert_eq!(get_amounts(&book, debtor_id), Some([1, 0, 1]));
+    }
+}
+
+#[test]
 fn exact_row_does_not_hide_a_rounded_one() {
     let rows =
         String::from_iter((10..30).map(|index| format!("4000000000000{index}0,{DEBT_CELLS}\n")));

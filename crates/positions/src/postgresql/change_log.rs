@@ -34,6 +34,13 @@ const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config 
 const TRIGGER_QUERY: &str = "
     SELECT tgrelid, proname::text FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
     WHERE pronamespace = $1::regnamespace AND tgenabled = 'A' AND tgtype = 29 AND tgqual IS NULL AND tgattr = ''";
+/// An index that was sorted by another version of a collation can miss rows, which then look deleted.
+const OUTDATED_INDEX_QUERY: &str = "
+    SELECT indexrelid::regclass::text FROM pg_index JOIN pg_collation ON pg_collation.oid = ANY (indcollation)
+    WHERE indrelid = ANY ($1::oid[]) AND CASE collprovider
+        WHEN 'd' THEN (SELECT datcollversion <> pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database())
+        ELSE collversion <> pg_collation_actual_version(pg_collation.oid) END
+    LIMIT 1";
 const OBJECT_QUERY: &str = "
     SELECT to_regclass($1 || '.loan_changes')::oid,
         ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace($1) ORDER BY oid)";
@@ -288,6 +295,15 @@ impl<'a> ChangeLog<'a> {
             oids[usize::from(dependency.kind.is_function())].push(dependency.oid);
         }
         let [relations, functions] = oids.map(format_array);
+        if let [index, ..] = &connection
+            .query_rows(OUTDATED_INDEX_QUERY, &[&relations])
+            .await?[..]
+        {
+            bail!(
+                "the index {} has an outdated collation version, so it can miss loans; run REINDEX DATABASE, and then REFRESH COLLATION VERSION with ALTER DATABASE, or REFRESH VERSION with ALTER COLLATION",
+                index.try_get::<_, &str>(0)?
+            );
+        }
         let columns = &self.layout.used_columns;
         let tables = format_array(columns.iter().map(|column| column.table_oid));
         let numbers = format_array(columns.iter().map(|column| column.number));

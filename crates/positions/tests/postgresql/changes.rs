@@ -199,6 +199,9 @@ fn key_has_the_same_text_under_any_settings_of_the_writer() {
             ));
             source.assert_balance(CUSTOMER, balance);
         }
+        // Snapshots would give the same balances.
+        let query = "SELECT bool_and(key IS NOT NULL) FROM bulwark.loan_changes";
+        assert_eq!(server.run_sql(query), "t", "{expression}");
     }
 }
 
@@ -287,6 +290,20 @@ fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
     });
     assert_contains(&damaged, "loan|4|");
     assert_eq!(damaged, deleted);
+}
+
+#[test]
+fn index_with_an_outdated_collation_is_not_followed() {
+    let server = Server::start();
+    server.run_sql(
+        "CREATE COLLATION sorted (provider = icu, locale = 'en', version = '0.1');
+         CREATE INDEX by_borrower ON loans (borrower COLLATE sorted)",
+    );
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_refused("by_borrower has an outdated collation version");
+    server.open_source(SNAPSHOTS).assert_balance(DEBTOR, DEBT);
+    server.run_sql("REINDEX TABLE loans; ALTER COLLATION sorted REFRESH VERSION");
+    source.assert_balance(DEBTOR, DEBT);
 }
 
 #[test]

@@ -25,6 +25,9 @@ const KEYED_QUERIES: &[&str] = &[
     "SELECT id, total FROM a, LATERAL (SELECT sum(v) AS total FROM b WHERE b.x::text = a.y::text) s",
     "WITH u AS (SELECT 'A' || id AS id, x FROM a UNION SELECT 'B' || id, y FROM b) SELECT u.id, v FROM u JOIN c ON c.id = u.x",
     "SELECT a.id, sum(u.v) FROM a JOIN (TABLE b UNION ALL TABLE c) u ON u.x = a.id GROUP BY 1",
+    "SELECT a.id, c.v FROM a JOIN (SELECT x FROM b EXCEPT SELECT y FROM c) e ON e.x = a.x LEFT JOIN c ON c.id = e.x",
+    "WITH w AS MATERIALIZED (TABLE b) SELECT a.id, p.v + q.v FROM a LEFT JOIN (w p JOIN w q ON q.id = p.y) ON p.id = a.x",
+    "SELECT id, (SELECT sum(c.v) FROM c WHERE c.x = s.x) FROM a JOIN (SELECT x FROM b GROUP BY x HAVING sum(v) > 20) s USING (x)",
 ];
 /// In each, a row can alter a loan to which no equality leads.
 const UNKEYED_QUERIES: &[&str] = &[
@@ -39,6 +42,8 @@ const UNKEYED_QUERIES: &[&str] = &[
     "SELECT a.id, sum(b.v) FROM a, b, LATERAL (SELECT b.x UNION ALL SELECT b.y) s WHERE s.x = a.id GROUP BY 1",
     "SELECT u.id, v FROM (SELECT 'A' || id AS id, x FROM a UNION ALL SELECT 'B' || id, 3 - x FROM b) u JOIN c ON c.id = u.x",
     "SELECT id, sum_b(id) FROM b",
+    "SELECT a.id, sum(s.v) FROM a JOIN (SELECT x, sum(v) AS v FROM b GROUP BY ROLLUP (x)) s ON s.x = a.id GROUP BY 1",
+    "SELECT id, v FROM a WHERE x NOT IN (SELECT x FROM b WHERE v > 40)",
     "WITH RECURSIVE r AS (SELECT id, v, 0 AS depth FROM a UNION ALL SELECT a.id, r.v, depth + 1 FROM r JOIN a ON a.x = r.id WHERE depth < 2)
      SELECT id, sum(v) FROM r GROUP BY id",
 ];
@@ -61,14 +66,18 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
         )));
         let source = server.install_and_follow(FOLLOW);
         source.assert_balance(CUSTOMER, 1);
-        for _ in 0..commit_count {
-            let table = ["a", "b", "c"][random.random_range(0..3)];
-            let [id, x, y, value] = [4, 4, 4, 100].map(|limit| random.random_range(0..limit));
-            let statements = format!(
-                "INSERT INTO {table} VALUES ({id}, nullif({x}, 3), {y}, {value}) ON CONFLICT (id) DO UPDATE SET x = excluded.x, y = {y}, v = {value};
-                 DELETE FROM {table} WHERE v > 80;
-                 SELECT borrower_id, sum(balance_cents) FROM bulwark_loans GROUP BY 1"
-            );
+        for commit_index in 0..commit_count {
+            let mut statements = String::new();
+            // A key's joins run later, so they must also tolerate changes of the other rows on its path.
+            for _ in 0..if commit_index % 2 == 0 { 1 } else { 3 } {
+                let table = ["a", "b", "c"][random.random_range(0..3)];
+                let [id, x, y, value] = [4, 4, 4, 100].map(|limit| random.random_range(0..limit));
+                statements += &format!(
+                    "INSERT INTO {table} VALUES ({id}, nullif({x}, 3), {y}, {value}) ON CONFLICT (id) DO UPDATE SET x = excluded.x, y = {y}, v = {value};
+                     DELETE FROM {table} WHERE v > 80;"
+                );
+            }
+            statements += "SELECT borrower_id, sum(balance_cents) FROM bulwark_loans GROUP BY 1";
             let output = server.run_sql(&statements);
             let balances: HashMap<_, _> = output
                 .lines()

@@ -2,6 +2,10 @@
 
 /// A spreadsheet keeps this many digits of a number, and replaces the others with zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
+/// A spreadsheet displays and exports a number of this many digits in scientific notation.
+const MIN_SCIENTIFIC_DIGIT_COUNT: usize = 12;
+/// The digits that `1.23E+17` and `1.23457E+17` keep. A later export can write such a cell as an integer again.
+const MANTISSA_DIGIT_COUNTS: [usize; 2] = [3, 6];
 
 /// Returns whether a number ends in the zeros of a spreadsheet's rounding, or `None` if `canonical`
 /// is not a number that a spreadsheet would round.
@@ -14,20 +18,33 @@ pub fn is_rounded_number(canonical: &str) -> Option<bool> {
     })
 }
 
-/// Lists `digits` as a spreadsheet truncates it or rounds it up, and as the exact and the shortest
-/// decimal of a 64-bit float. `digits` has no leading zero.
+/// Lists `digits` as scientific notation rounds it, as a spreadsheet truncates it or rounds it up, and as the
+/// exact and the shortest decimal of a 64-bit float. `digits` has no leading zero.
 pub(super) fn list_rounded_numbers(digits: &str) -> Vec<String> {
-    let Some(is_rounded) = is_rounded_number(digits) else {
-        return Vec::new();
+    let round_number = |digit_count: usize, is_rounded_up: bool| {
+        let (leading, trailing) = digits.split_at(digit_count);
+        let leading: u64 = leading.parse().expect("15 digits fit in a u64");
+        format!(
+            "{}{}",
+            leading + u64::from(is_rounded_up),
+            "0".repeat(trailing.len())
+        )
     };
-    let (leading, trailing) = digits.split_at(SPREADSHEET_DIGIT_COUNT);
-    let leading: u64 = leading.parse().expect("15 digits fit in a u64");
-    let float: f64 = digits.parse().expect("digits are a valid f64");
-    let zeros = "0".repeat(trailing.len());
-    vec![
-        format!("{leading}{zeros}"),
-        format!("{}{zeros}", leading + u64::from(!is_rounded)),
-        format!("{float:.0}"),
-        float.to_string(),
-    ]
+    let mut numbers = Vec::new();
+    if digits.len() >= MIN_SCIENTIFIC_DIGIT_COUNT {
+        numbers.extend(
+            MANTISSA_DIGIT_COUNTS
+                .map(|count| round_number(count, digits.as_bytes()[count] >= b'5')),
+        );
+    }
+    if let Some(is_rounded) = is_rounded_number(digits) {
+        let float: f64 = digits.parse().expect("digits are a valid f64");
+        numbers.extend([
+            round_number(SPREADSHEET_DIGIT_COUNT, false),
+            round_number(SPREADSHEET_DIGIT_COUNT, !is_rounded),
+            format!("{float:.0}"),
+            float.to_string(),
+        ]);
+    }
+    numbers
 }

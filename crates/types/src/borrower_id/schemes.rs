@@ -86,11 +86,8 @@ impl IdSchemes {
     }
 
     /// Lists the other borrowers whose IDs a numeric type can make of `id`, by dropping leading zeros or by
-    /// rounding. It is empty for free-form IDs.
+    /// rounding.
     pub fn list_numeric_aliases(&self, id: &str) -> Vec<BorrowerKey> {
-        if self.is_free_form() {
-            return Vec::new();
-        }
         let list_aliases = |key, digits: &str| {
             if !is_digits(digits) {
                 return Vec::new();
