@@ -90,6 +90,9 @@ fn register_counters() {
     ] {
         counter!(name).increment(0);
     }
+    for start in ["early", "late"] {
+        counter!("bulwark_ledger_batch_leases_total", "start" => start).increment(0);
+    }
     for refusal in Refusal::ALL {
         refusal.register_counter().increment(0);
     }
