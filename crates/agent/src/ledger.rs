@@ -32,7 +32,7 @@ use bulwark_types::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::witness::Witness;
+use crate::witness::{Witness, WitnessError};
 
 /// Covers a change of leader several times over. A long poll gets its wait on top.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,6 +74,8 @@ pub enum LedgerError {
         "a shard has been recovered since the previous page, and may have lost jobs; list again without a cursor"
     )]
     HistoryChanged,
+    #[error(transparent)]
+    Witness(#[from] WitnessError),
     #[error(transparent)]
     OutcomeLost(#[from] OutcomeLost),
     #[error(
@@ -197,7 +199,7 @@ impl Ledger {
     ) -> Result<BankResponse, LedgerError> {
         let reply = self.client.request_as_bank(request, timeout).await?;
         *self.answered_at.lock() = Instant::now();
-        self.witness.persist_entries_for(&reply.response).await;
+        self.witness.persist_entries_for(&reply.response).await?;
         expect_bank_response(reply.response)
     }
 
@@ -224,7 +226,7 @@ impl Ledger {
             () = self.wait_for_silence() => return Err(LedgerError::Silent),
         };
         *had_unknown_outcome |= reply.had_unknown_outcome;
-        self.witness.persist_entries_for(&reply.response).await;
+        self.witness.persist_entries_for(&reply.response).await?;
         self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response) {
             Ok(BankResponse::Job(record)) => Ok(CheckAnswer::Saved(record.into())),
@@ -254,7 +256,7 @@ impl Ledger {
                 .client
                 .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
             .await?;
-        self.witness.persist_entries_for(&reply.response).await;
+        self.witness.persist_entries_for(&reply.response).await?;
         self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response)?.try_into()? {
             Admission::Overloaded { .. }
@@ -289,7 +291,7 @@ impl Ledger {
             .client
             .request_as_bank(request, REQUEST_TIMEOUT)
             .await?;
-        self.witness.persist_entries_for(&reply.response).await;
+        self.witness.persist_entries_for(&reply.response).await?;
         self.fetch_record_if_moved(&reply.response).await;
         match reply.response {
             LedgerResponse::Bank(response) => Ok(response),

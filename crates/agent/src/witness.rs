@@ -1,14 +1,16 @@
 //! Keeps the newest committed entry that this agent has seen of each epoch of a shard across a restart, so that
 //! the agent still notices a shard that has lost it.
 //!
-//! Invariant: a job's terminal state leaves the agent only after the file durably names an entry that
-//! covers it, unless the file cannot be written.
+//! Invariant: a job's terminal state leaves the agent only after the file durably names an entry that covers it.
+//!
+//! One task writes the file, and callers only watch it. A caller's future may stop being polled, and would block
+//! all others if it were queued for a lock. See `journal/bug-seen-entry-lock-stops-agent.md`.
 
 use std::{
     fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,56 +19,82 @@ use bulwark_node::log_limit::LogLimit;
 use bulwark_storage::{decode_frame, encode_frame, sync_directory};
 use bulwark_transport::LedgerClient;
 use bulwark_types::ids::ShardId;
-use tokio::sync::{Mutex, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep_until},
+};
 
 const FRAME_SALT: u32 = 1;
 /// The interval between the writes for which no terminal state waits.
 const STORE_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, PartialEq)]
-enum Durability {
-    Buffered,
-    Synced,
-}
+/// The agent cannot sync the file, with the cause.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error(
+    "this agent cannot store the newest ledger entry that it has seen, so it returns no result: {0}"
+)]
+pub struct WitnessError(String);
 
 /// Stores the entries that one [`LedgerClient`] has seen.
-#[derive(Clone)]
 pub struct Witness {
     seen_entries: watch::Receiver<Vec<CommittedEntry>>,
-    file: Arc<Mutex<EntryFile>>,
+    sync_request: Arc<Notify>,
+    sync_state: watch::Receiver<SyncState>,
 }
 
-struct EntryFile {
-    directory: PathBuf,
-    path: PathBuf,
-    /// The entries of this process's last `Synced` write.
-    synced_entries: Vec<CommittedEntry>,
+#[derive(Default)]
+struct SyncState {
+    /// The entries of this process's last successful sync.
+    entries: Vec<CommittedEntry>,
+    /// The error of the last sync.
+    error: Option<WitnessError>,
+}
+
+impl SyncState {
+    fn covers_entries(&self, entries: &[CommittedEntry]) -> bool {
+        entries.iter().all(|entry| {
+            (self.entries.iter())
+                .any(|synced| synced.position.epoch == entry.position.epoch && synced >= entry)
+        })
+    }
 }
 
 impl Witness {
     /// Makes `client` continue from the entries of `shard` in `data_directory`.
     pub fn open(client: &LedgerClient, shard: ShardId, data_directory: &Path) -> Self {
         let path = data_directory.join(format!("seen-entry-{shard}.v1"));
-        let content = fs::read(&path).unwrap_or_default();
-        let (entries, _): (Vec<_>, _) = decode_frame(FRAME_SALT, &content).unwrap_or_default();
-        for entry in entries {
-            client.record_seen_entry(entry);
-        }
-        let file = EntryFile {
-            directory: data_directory.into(),
-            path,
-            synced_entries: Vec::new(),
-        };
+        Self::start(client.watch_seen_entries(), path, |entry| {
+            client.record_seen_entry(entry)
+        })
+    }
+
+    fn start(
+        seen_entries: watch::Receiver<Vec<CommittedEntry>>,
+        path: PathBuf,
+        record_entry: impl FnMut(CommittedEntry),
+    ) -> Self {
+        let (sync_request, sync_state) = (Arc::<Notify>::default(), watch::Sender::default());
         let witness = Self {
-            seen_entries: client.watch_seen_entries(),
-            file: Arc::new(file.into()),
+            seen_entries: seen_entries.clone(),
+            sync_request: sync_request.clone(),
+            sync_state: sync_state.subscribe(),
         };
-        tokio::spawn(witness.clone().store_periodically());
+        match read_entries(&path) {
+            Ok(entries) => {
+                entries.into_iter().for_each(record_entry);
+                tokio::spawn(run_writer(path, seen_entries, sync_request, sync_state));
+            }
+            // The file may have entries that no request names, so it is never overwritten.
+            Err(error) => {
+                let cause = format!("{}: {error}; repair it and restart", path.display());
+                sync_state.send_modify(|state| state.error = Some(WitnessError(cause)));
+            }
+        }
         witness
     }
 
     /// Makes the seen entries durable if `response` can have a terminal state. Concurrent calls share an fsync.
-    pub async fn persist_entries_for(&self, response: &LedgerResponse) {
+    pub async fn persist_entries_for(&self, response: &LedgerResponse) -> Result<(), WitnessError> {
         let has_terminal_state = match response {
             LedgerResponse::Bank(BankResponse::Job(record)) => {
                 !matches!(record.state, JobState::Queued | JobState::Leased)
@@ -75,57 +103,150 @@ impl Witness {
             LedgerResponse::Bank(BankResponse::Callbacks(page)) => !page.callbacks.is_empty(),
             _ => false,
         };
-        if has_terminal_state {
-            self.store_entries(Durability::Synced).await;
+        match has_terminal_state {
+            true => self.persist_entries().await,
+            false => Ok(()),
         }
     }
 
-    /// Ends with the client.
-    async fn store_periodically(mut self) {
-        while self.seen_entries.changed().await.is_ok() {
-            self.store_entries(Durability::Buffered).await;
-            tokio::time::sleep(STORE_INTERVAL).await;
-        }
-    }
-
-    async fn store_entries(&self, durability: Durability) {
+    async fn persist_entries(&self) -> Result<(), WitnessError> {
         let required_entries = self.seen_entries.borrow().clone();
-        let mut file = self.file.clone().lock_owned().await;
-        if required_entries.iter().all(|entry| file.has_synced(entry)) {
-            return;
+        let mut sync_state = self.sync_state.clone();
+        let mut error = None;
+        while !(sync_state.borrow_and_update()).covers_entries(&required_entries) {
+            error.map_or(Ok(()), Err)?;
+            self.sync_request.notify_one();
+            let has_writer = sync_state.changed().await.is_ok();
+            let end_error = || (!has_writer).then(|| WitnessError("the agent is stopping".into()));
+            error = sync_state.borrow().error.clone().or_else(end_error);
         }
-        let entries = self.seen_entries.borrow().clone();
-        let write = move || file.write_entries(entries, durability);
-        static LOG_LIMIT: LazyLock<LogLimit> = LazyLock::new(LogLimit::default);
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await
-            && LOG_LIMIT.try_acquire()
-        {
-            tracing::warn!(%error, "cannot store the newest entry that this agent has seen");
-        }
+        Ok(())
     }
 }
 
-impl EntryFile {
-    fn has_synced(&self, entry: &CommittedEntry) -> bool {
-        (self.synced_entries.iter())
-            .any(|synced| synced.position.epoch == entry.position.epoch && synced >= entry)
+/// Syncs the file on request, and otherwise writes it without a sync. Ends with its [`Witness`].
+async fn run_writer(
+    path: PathBuf,
+    mut seen_entries: watch::Receiver<Vec<CommittedEntry>>,
+    sync_request: Arc<Notify>,
+    sync_state: watch::Sender<SyncState>,
+) {
+    let (mut next_write_at, log_limit) = (Instant::now(), LogLimit::default());
+    loop {
+        let change = async {
+            sleep_until(next_write_at).await;
+            seen_entries.changed().await
+        };
+        let should_sync = tokio::select! {
+            biased;
+            () = sync_request.notified() => true,
+            Ok(()) = change => false,
+            () = sync_state.closed() => return,
+        };
+        let entries = seen_entries.borrow_and_update().clone();
+        if sync_state.borrow().covers_entries(&entries) {
+            continue;
+        }
+        let is_new_file = sync_state.borrow().entries.is_empty();
+        let (file_path, frame) = (path.clone(), encode_frame(FRAME_SALT, &entries));
+        let write = move || write_frame(&file_path, &frame, should_sync, is_new_file);
+        let result = (tokio::task::spawn_blocking(write).await)
+            .unwrap_or_else(|error| Err(error.into()))
+            .map_err(|error| WitnessError(format!("{}: {error}", path.display())));
+        if let Err(error) = &result
+            && log_limit.try_acquire()
+        {
+            tracing::error!("{error}");
+        }
+        if should_sync {
+            sync_state.send_modify(|state| match result {
+                Ok(()) => (state.entries, state.error) = (entries, None),
+                // The file may now be damaged.
+                Err(error) => (state.entries, state.error) = (Vec::new(), Some(error)),
+            });
+        }
+        next_write_at = Instant::now() + STORE_INTERVAL;
+    }
+}
+
+fn read_entries(path: &Path) -> io::Result<Vec<CommittedEntry>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        content => Ok(decode_frame(FRAME_SALT, &content?).unwrap_or_default().0),
+    }
+}
+
+fn write_frame(path: &Path, frame: &[u8], should_sync: bool, is_new_file: bool) -> io::Result<()> {
+    let file = (fs::File::options().write(true).create(true).truncate(false)).open(path)?;
+    file.write_all_at(frame, 0)?;
+    if should_sync {
+        file.sync_data()?;
+        if is_new_file {
+            sync_directory(path.parent().expect("path is in the data directory"))?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use bulwark_types::{record::LogPosition, time::Timestamp};
+    use futures::poll;
+
+    use super::*;
+
+    fn build_entries(index: u64) -> Vec<CommittedEntry> {
+        let (epoch, term, time) = (Default::default(), 1, Timestamp(index));
+        let position = LogPosition { epoch, term, index };
+        vec![CommittedEntry { position, time }]
     }
 
-    fn write_entries(
-        &mut self,
-        entries: Vec<CommittedEntry>,
-        durability: Durability,
-    ) -> io::Result<()> {
-        let file =
-            (fs::File::options().write(true).create(true).truncate(false)).open(&self.path)?;
-        file.write_all_at(&encode_frame(FRAME_SALT, &entries), 0)?;
-        if durability == Durability::Synced {
-            file.sync_data()?;
-            if self.synced_entries.is_empty() {
-                sync_directory(&self.directory)?;
-            }
-            self.synced_entries = entries;
+    #[tokio::test]
+    async fn caller_that_is_no_longer_polled_blocks_no_other() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, sender) = (directory.path().join("entry"), watch::Sender::default());
+        let witness = Witness::start(sender.subscribe(), path.clone(), drop);
+        sender.send_replace(build_entries(1));
+        let mut suspended_calls = [(); 2].map(|()| Box::pin(witness.persist_entries()));
+        for call in &mut suspended_calls {
+            assert!(poll!(call).is_pending());
         }
-        Ok(())
+        sender.send_replace(build_entries(2));
+        let call = pin!(witness.persist_entries());
+        (tokio::time::timeout(Duration::from_secs(60), call).await)
+            .expect("the call is blocked")
+            .unwrap();
+        assert_eq!(read_entries(&path).unwrap(), build_entries(2));
+    }
+
+    #[tokio::test]
+    async fn unwritable_file_fails_each_call_until_it_is_repaired() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, sender) = (directory.path().join("entry"), watch::Sender::default());
+        let witness = Witness::start(sender.subscribe(), path.clone(), drop);
+        fs::create_dir(&path).unwrap();
+        sender.send_replace(build_entries(1));
+        for _ in 0..2 {
+            let error = witness.persist_entries().await.unwrap_err().to_string();
+            assert!(error.contains(path.to_str().unwrap()), "{error}");
+        }
+        fs::remove_dir(&path).unwrap();
+        witness.persist_entries().await.unwrap();
+        assert_eq!(read_entries(&path).unwrap(), build_entries(1));
+    }
+
+    #[tokio::test]
+    async fn unreadable_file_is_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, sender) = (directory.path().join("entry"), watch::Sender::default());
+        fs::create_dir(&path).unwrap();
+        let witness = Witness::start(sender.subscribe(), path.clone(), drop);
+        fs::remove_dir(&path).unwrap();
+        sender.send_replace(build_entries(1));
+        let error = witness.persist_entries().await.unwrap_err().to_string();
+        assert!(error.contains("restart"), "{error}");
+        assert!(!path.exists());
     }
 }

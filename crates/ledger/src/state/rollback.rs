@@ -25,9 +25,11 @@ impl LedgerState {
         (self.term_gaps).get(self.term_gaps.partition_point(|gap| gap.end <= time))
     }
 
-    /// Returns whether an entry with `index` and `time` would lie between two leaders, so that the log lacks it.
+    /// Returns whether an entry with `index` and `time` would lie between two leaders or after the last applied
+    /// entry. A new leader serves reads before its first entry ends the gap.
     pub fn has_skipped_entry(&self, index: u64, time: Timestamp) -> bool {
-        (self.find_term_gap(time)).is_some_and(|gap| (gap.start, gap.last_index) < (time, index))
+        let is_inside = |gap: &TermGap| (gap.start, gap.last_index) < (time, index);
+        time > self.time || self.find_term_gap(time).is_some_and(is_inside)
     }
 
     /// Returns whether [`Command::LoseFormerOutcomes`] with `bank` and `time` would have an effect.

@@ -124,3 +124,16 @@ async fn a_later_entry_at_the_same_position_hides_no_loss() {
     );
     assert!(fetch_entry(&client, Some(later)).await.is_some());
 }
+
+/// The state in which a new leader serves until its first entry is applied.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_entry_after_the_last_applied_time_is_lost() {
+    let client = Client::create().await;
+    client.run_jobs(0..1).await;
+    let kept = fetch_entry(&client, None).await.unwrap();
+    let time = Timestamp(kept.time.0 + 3_600_000);
+    assert_eq!(
+        fetch_entry(&client, Some(CommittedEntry { time, ..kept })).await,
+        None
+    );
+}
