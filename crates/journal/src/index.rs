@@ -4,9 +4,9 @@
 //! is bounded by two memory tables. Runs are written and merged on other threads.
 
 use std::{
-    collections::BTreeMap,
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
     fs,
-    ops::Bound,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -37,7 +37,7 @@ const MANIFEST_FORMAT: FileFormat = FileFormat {
 };
 const MAX_MEMORY_TABLE_BYTES: usize = 32 << 20;
 /// The memory of an entry, apart from its value.
-const ENTRY_OVERHEAD_BYTES: usize = 80;
+const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// A run is merged with the newer ones once they have this multiple of its entries.
 const MERGE_RATIO: u64 = 3;
 
@@ -50,7 +50,7 @@ pub struct Snapshot {
     pub state: State,
 }
 
-type MemoryTable = BTreeMap<Key, Vec<u8>>;
+type MemoryTable = HashMap<Key, Vec<u8>>;
 type Entries<'a> = Box<dyn Iterator<Item = Result<EncodedEntry>> + 'a>;
 
 struct Flush {
@@ -63,6 +63,14 @@ struct Merge {
     /// Of adjacent runs.
     run_ids: Vec<u64>,
     thread: JoinHandle<Result<Run>>,
+}
+
+/// Lists the entries of `table` whose keys follow `after`, in ascending order. It sorts only those that are read.
+fn scan_memory_table(table: &MemoryTable, after: Option<Key>) -> Entries<'_> {
+    let entries = table.iter().filter(|(key, _)| Some(**key) > after);
+    let mut heap = BinaryHeap::from_iter(entries.map(|(key, value)| Reverse((*key, value))));
+    let entries = std::iter::from_fn(move || heap.pop());
+    Box::new(entries.map(|Reverse((key, value))| Ok((key, value.clone()))))
 }
 
 /// Returns the newest value of each key in `sources`, which are ordered from the newest.
@@ -179,8 +187,9 @@ impl Index {
         self.memory_table_bytes = 0;
         let table = entries.clone();
         let thread = self.spawn_writer(move |directory| {
-            let entries = table.iter().map(|(key, value)| Ok((*key, value)));
-            Run::create(directory, table.len() as u64, entries)
+            let entries = table.iter().map(|(key, value)| (*key, value));
+            let entries = entries.sorted_unstable_by_key(|(key, _)| *key);
+            Run::create(directory, table.len() as u64, entries.map(Ok))
         })?;
         self.flush = Some(Flush {
             entries,
@@ -288,17 +297,7 @@ impl Index {
 
     /// Lists the entries whose keys follow `after`, in ascending order.
     pub fn scan_entries(&self, after: Option<Key>) -> impl Iterator<Item = Result<EncodedEntry>> {
-        let range = (
-            after.map_or(Bound::Unbounded, Bound::Excluded),
-            Bound::Unbounded,
-        );
-        let tables = self.list_memory_tables().map(move |table| {
-            Box::new(
-                table
-                    .range(range)
-                    .map(|(key, value)| Ok((*key, value.clone()))),
-            ) as Entries
-        });
+        let tables = (self.list_memory_tables()).map(move |table| scan_memory_table(table, after));
         let runs =
             (self.runs.iter().rev()).map(move |run| Box::new(run.scan_entries(after)) as Entries);
         merge_entries(tables.chain(runs)).map(|entry| self.check_damage(entry))

@@ -6,6 +6,7 @@
 
 use std::{
     fs::File,
+    hash::{Hash, Hasher},
     io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -52,6 +53,12 @@ impl From<(u8, BucketKey)> for Key {
 impl From<Key> for (u8, BucketKey) {
     fn from(key: Key) -> Self {
         (key.kind, key.bucket_key)
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.hash);
     }
 }
 
