@@ -1,8 +1,9 @@
-//! One immutable file of the index. It takes no memory, whatever its size.
+//! One immutable file of the index. Its memory is bounded, whatever its size.
 //!
 //! Entries are ordered by the hash of their keys, which is uniform, so a key's slot follows from its hash.
 //! The file starts with a directory of 64 bytes for each slot: the offset and length of the slot's frame,
-//! a Bloom filter of its keys, and a checksum. A lookup of an absent key reads only those 64 bytes.
+//! a Bloom filter of its keys, and a checksum. A lookup of an absent key reads only those 64 bytes. It does so
+//! in every run, so all but the few largest keep their directory in memory.
 
 use std::{
     fs::File,
@@ -24,6 +25,8 @@ use crate::{
 
 const ENTRIES_PER_SLOT: u64 = 32;
 const SLOT_BYTES: usize = 64;
+/// The directory of four million entries. Runs grow geometrically, so all cached ones take about four times this.
+const MAX_CACHED_SLOT_COUNT: u64 = (8 << 20) / SLOT_BYTES as u64;
 const FILTER_BYTES: usize = 48;
 const FILTER_HASH_COUNT: u32 = 5;
 /// The slots that a scan reads at once.
@@ -99,6 +102,8 @@ impl RunInfo {
     }
 }
 
+#[derive(Clone, Copy)]
+#[repr(align(64))]
 struct Slot {
     offset: u64,
     length: u32,
@@ -139,21 +144,34 @@ pub struct Run {
     pub info: RunInfo,
     pub path: PathBuf,
     file: File,
+    /// Empty if there are more than `MAX_CACHED_SLOT_COUNT`.
+    cached_slots: Vec<Slot>,
 }
 
 impl Run {
     pub fn open(directory: &Path, info: RunInfo) -> Result<Self> {
         let path = info.build_path(directory);
-        match File::open(&path) {
+        let file = match File::open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                Err(JournalError::DamagedIndex(path))
+                return Err(JournalError::DamagedIndex(path));
             }
-            file => Ok(Self {
-                info,
-                file: file.with_path(&path)?,
-                path,
-            }),
+            file => file.with_path(&path)?,
+        };
+        let mut run = Self {
+            info,
+            path,
+            file,
+            cached_slots: Vec::new(),
+        };
+        if info.slot_count <= MAX_CACHED_SLOT_COUNT {
+            let mut bytes = vec![0; info.slot_count as usize * SLOT_BYTES];
+            run.read_exact(&mut bytes, 0)?;
+            run.cached_slots.reserve_exact(info.slot_count as usize);
+            for (slot_index, bytes) in (0..).zip(bytes.chunks(SLOT_BYTES)) {
+                run.cached_slots.push(run.decode_slot(slot_index, bytes)?);
+            }
         }
+        Ok(run)
     }
 
     /// Writes and syncs the at most `max_entry_count` `entries`, which are in ascending order.
@@ -245,11 +263,18 @@ impl Run {
         }
     }
 
+    fn decode_slot(&self, slot_index: u64, bytes: &[u8]) -> Result<Slot> {
+        Slot::decode(self.info.compute_salt(slot_index), bytes)
+            .ok_or_else(|| self.build_damage_error())
+    }
+
     fn read_slot(&self, slot_index: u64) -> Result<Slot> {
+        if let Some(&slot) = self.cached_slots.get(slot_index as usize) {
+            return Ok(slot);
+        }
         let mut bytes = [0; SLOT_BYTES];
         self.read_exact(&mut bytes, slot_index * SLOT_BYTES as u64)?;
-        Slot::decode(self.info.compute_salt(slot_index), &bytes)
-            .ok_or_else(|| self.build_damage_error())
+        self.decode_slot(slot_index, &bytes)
     }
 
     /// Calls `handle_entry` for the entries of the slots from `first`, which has `first_index`, to `last`.
