@@ -6,7 +6,7 @@ use bulwark_journal::{AuditRow, Outcome};
 use bulwark_types::{
     borrower_id::{IdSchemes, canonicalize_id},
     ids::{BankId, Digest, JobId},
-    keys::RootSecret,
+    keys::{PrfKey, RootSecret},
     topology::ClusterSettings,
 };
 use itertools::Itertools;
@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 
 /// Hashes IDs under one root secret and one declaration of schemes.
 pub struct BorrowerHasher {
-    secret: RootSecret,
+    key: PrfKey,
     schemes: IdSchemes,
     /// `None` for free-form IDs.
     format_hash: Option<u32>,
@@ -27,14 +27,14 @@ impl BorrowerHasher {
         let schemes = settings.get_id_schemes().cloned().unwrap_or_default();
         let encode_schemes = || serde_json::to_vec(&schemes).expect("schemes are serializable");
         Self {
-            secret: secret.clone(),
+            key: secret.derive_prf_key("bulwark v1 borrower digest"),
             format_hash: (schemes.is_declared()).then(|| xxh3_64(&encode_schemes()) as u32),
             schemes,
         }
     }
 
     fn derive_digest(&self, text: &str) -> Digest {
-        Digest(*(self.secret).derive_bytes("bulwark v1 borrower digest", text.as_bytes()))
+        Digest(*self.key.derive_bytes(text.as_bytes()))
     }
 
     /// Returns the audit line of a contribution. An ID without a canonical form is hashed as it is.

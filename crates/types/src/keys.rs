@@ -114,9 +114,23 @@ fn is_chained(version: [u8; 32]) -> bool {
     version.starts_with(&chain_version(version, &[])[..CHAINED_MARKER_END])
 }
 
+/// The PRF of one version for one purpose.
+#[derive(ZeroizeOnDrop)]
+pub struct PrfKey([u8; 32]);
+
+impl PrfKey {
+    fn new(version: &[u8; 32], purpose: &'static str) -> Self {
+        Self(blake3::derive_key(purpose, version))
+    }
+
+    /// Evaluates the PRF at `input`.
+    pub fn derive_bytes(&self, input: &[u8]) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(blake3::keyed_hash(&self.0, input).into())
+    }
+}
+
 fn evaluate_prf(version: &[u8; 32], purpose: &'static str, input: &[u8]) -> Zeroizing<[u8; 32]> {
-    let key = Zeroizing::new(blake3::derive_key(purpose, version));
-    Zeroizing::new(blake3::keyed_hash(&key, input).into())
+    PrfKey::new(version, purpose).derive_bytes(input)
 }
 
 /// Replaces the end of `digest` with a MAC of its start, which nobody without `version` can recognize.
@@ -235,6 +249,11 @@ impl RootSecret {
     /// first version, so job IDs and borrower digests stay the same after a rotation.
     pub fn derive_bytes(&self, purpose: &'static str, input: &[u8]) -> Zeroizing<[u8; 32]> {
         evaluate_prf(&self.versions[0], purpose, input)
+    }
+
+    /// Returns the key of [`Self::derive_bytes`] for `purpose`, which saves two of its three hashes.
+    pub fn derive_prf_key(&self, purpose: &'static str) -> PrfKey {
+        PrfKey::new(&self.versions[0], purpose)
     }
 
     /// Returns the submission ID of the bank's job with `idempotency_key`.
