@@ -147,8 +147,7 @@ impl Book {
     fn list_linked_loans(&self, borrower: &BorrowerKey) -> impl Iterator<Item = LoanKey> {
         let hash = borrower.get_hash();
         let (links, tag) = (self.links.get_partition(hash), Link::compute_tag(hash));
-        let links = links[links.partition_point(|link| link.tag < tag)..].iter();
-        (links.take_while(move |link| link.tag == tag)).map(|link| link.loan)
+        (links.find_entries(tag, hash, |link| link.tag).iter()).map(|link| link.loan)
     }
 
     /// Returns whether `borrower`, or an ID that is confusable with it, has a row.
@@ -172,7 +171,11 @@ impl Book {
     }
 
     fn find_holdings(&self, loan: LoanKey) -> &[Holding] {
-        (self.holdings.get_partition(loan.get_hash())).find_entries(loan, |holding| holding.loan)
+        (self.holdings.get_partition(loan.get_hash())).find_entries(
+            loan,
+            loan.get_hash(),
+            |holding| holding.loan,
+        )
     }
 
     /// Returns whether the book has `loan_id` with a positive balance that counts for all its holders.

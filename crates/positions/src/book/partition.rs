@@ -112,8 +112,27 @@ impl<T: Pod> Partition<T> {
         start..start + matches.count()
     }
 
-    pub fn find_entries<K: Ord>(&self, key: K, get_key: impl Fn(&T) -> K) -> &[T] {
-        &self[self.find_range(key, get_key)]
+    /// Returns the entries with `key`. The entries must be sorted by `get_key`. It is fastest if keys are uniform,
+    /// and `rank` is the fraction of them below `key`, in units of 2^-64.
+    pub fn find_entries<K: Ord>(&self, key: K, rank: u64, get_key: impl Fn(&T) -> K) -> &[T] {
+        // The estimate's standard error is at most half the square root of the length. So the search stays
+        // within one or two pages, whereas each step of a whole binary search misses the cache.
+        let estimate = ((u128::from(rank) * self.length as u128) >> 64) as usize;
+        let step = self.length.isqrt() / 2 + 1;
+        let (mut low, mut high) = (estimate, estimate);
+        while low > 0 && get_key(&self[low - 1]) >= key {
+            (low, high) = (low.saturating_sub(step), low);
+        }
+        while high < self.length && get_key(&self[high]) < key {
+            (low, high) = (high, (high + step).min(self.length));
+        }
+        let start = low
+            + self[low..high]
+                .iter()
+                .filter(|entry| get_key(entry) < key)
+                .count();
+        let matches = (self[start..].iter()).take_while(|entry| get_key(entry) == key);
+        &self[start..start + matches.count()]
     }
 }
 
@@ -142,5 +161,25 @@ impl<T: Pod> DerefMut for Partition<T> {
 impl<T: Pod> Drop for Partition<T> {
     fn drop(&mut self) {
         self.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_are_found_from_any_rank() {
+        for length in [0, 1, 2, 7, 100] {
+            let mut partition = Partition::default();
+            (partition.append_entries(&Vec::from_iter(
+                (0..length).map(|index: u32| index / 3 * 2 + 1),
+            )))
+            .expect("the allocation is small");
+            for (key, rank) in itertools::iproduct!(0..length + 3, [0, u64::MAX / 3, u64::MAX]) {
+                let expected = &partition[partition.find_range(key, |&entry| entry)];
+                assert_eq!(partition.find_entries(key, rank, |&entry| entry), expected);
+            }
+        }
     }
 }
