@@ -176,9 +176,11 @@ mod tests {
                 (0..length).map(|index: u32| index / 3 * 2 + 1),
             )))
             .expect("the allocation is small");
-            for (key, rank) in itertools::iproduct!(0..length + 3, [0, u64::MAX / 3, u64::MAX]) {
+            for key in 0..length + 3 {
                 let expected = &partition[partition.find_range(key, |&entry| entry)];
-                assert_eq!(partition.find_entries(key, rank, |&entry| entry), expected);
+                for rank in [0, u64::MAX / 3, u64::MAX] {
+                    assert_eq!(partition.find_entries(key, rank, |&entry| entry), expected);
+                }
             }
         }
     }
