@@ -4,6 +4,7 @@
 
 mod bucket;
 mod level;
+mod losses;
 mod peak;
 
 use bulwark_types::{
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use self::{
     bucket::{Bucket, Charge, ChargeState, Denial, JobRequest},
     level::{Level, Limits},
+    losses::Losses,
     peak::Peak,
 };
 use crate::error::Result;
@@ -143,6 +145,7 @@ pub struct Budgets<'a, T> {
     pub limits: Limits,
     /// The current budget time, and a lower bound on every bucket's level.
     pub floor: Level,
+    pub losses: &'a Losses,
 }
 
 impl<T: Table> Budgets<'_, T> {
@@ -271,7 +274,8 @@ impl<T: Table> Budgets<'_, T> {
         sequence: u64,
         is_committed: bool,
     ) -> Result<Result<Payment, Denial>> {
-        let (bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
+        let (mut bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
+        let lost_charges = (self.losses).add_to_bucket(Some(&keys.key), &mut bucket, self.limits);
         let capacity = self.limits.get_capacity();
         let floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
         Ok(
@@ -283,6 +287,10 @@ impl<T: Table> Budgets<'_, T> {
                         may_exceed_capacity: bucket.has_earlier_attempt(&charge),
                     };
                     if is_committed {
+                        if !lost_charges.is_empty() {
+                            (self.records)
+                                .push(BudgetRecord::Bucket(keys.key, lost_charges.into()));
+                        }
                         self.merge_charge(keys, bucket, peak, charge);
                     }
                     Ok(payment)
@@ -290,7 +298,9 @@ impl<T: Table> Budgets<'_, T> {
                 // The submitter's own queries must not read as an outage.
                 Err(Denial::Exhausted(_))
                     if !capacity.can_hold(self.floor.query_count + 1.0)
-                        && self.get_level(&bucket).query_count == 0.0 =>
+                        && bucket.count_selected(self.floor.time, self.limits, |charge| {
+                            !self.losses.has_charge(charge)
+                        }) == 0.0 =>
                 {
                     Err(Denial::NoUnits)
                 }

@@ -339,6 +339,7 @@ impl Journal {
             tracing::warn!("the operator has accepted the loss of the journal's records");
             (self.state.floor, self.state.pending_floor) = (Level::default(), None);
             (self.state.siblings.values_mut()).for_each(|sibling| sibling.floor = Level::default());
+            self.state.losses.accept_losses();
             self.flush_index()?;
             ignore_absence(fs::remove_file(&acceptance_path)).with_path(&acceptance_path)?;
         }

@@ -3,7 +3,7 @@
 //!
 //! A row is durable before its answer leaves. No crash, damaged file, deleted file or clock step makes a
 //! budget lower than the contributions that have left: records that cannot be read count as if they had
-//! exhausted every budget, unless a sibling has them. The journal has no borrower ID and no amount.
+//! exhausted every budget, or the agent's share of it, unless a sibling has them. The journal has no borrower ID and no amount.
 //!
 //! `budget` and `siblings` have the rules, without I/O. `log` and `index` have the files.
 

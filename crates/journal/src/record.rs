@@ -11,7 +11,7 @@ use bulwark_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    budget::{BudgetRecord, Level},
+    budget::{BudgetRecord, Level, Losses},
     clock::BudgetClock,
     position::Cursor,
 };
@@ -43,8 +43,10 @@ pub struct State {
     pub key_fingerprint: Option<u64>,
     /// A lower bound on every bucket's level, for charges that no agent has any more.
     pub floor: Level,
-    /// Set while the agent must catch up from all siblings. It raises `floor` unless they had every charge.
+    /// Set while the agent must catch up from all siblings. What they lack too goes to `floor` or `losses`.
     pub pending_floor: Option<Level>,
+    /// Those of all of the bank's agents.
+    pub losses: Losses,
     /// By the sibling's index.
     pub siblings: BTreeMap<u8, SiblingState>,
 }

@@ -4,16 +4,16 @@
 //! Agent X *releases* a charge once one of these holds for each sibling Y:
 //!
 //! 1. *Confirmed*: an exchange that began after the charge gave Y all of X's journal, and X all of Y's.
-//! 2. *Fenced*: **every** shard has applied X's `Fenced` while Y was `Attached` to X there.
-//! 3. *Detached*: **some** shard has applied X's `Detached` while Y had not fenced X there, and X's fixed
-//!    share holds its own charges and its siblings' excess over their shares.
+//! 2. *Fenced*: **every** shard has applied X's `Fenced`, with the budget's key, while Y was `Attached` to X there.
+//! 3. *Detached*: **some** shard has applied X's `Detached` while Y had not fenced X there for that key, and
+//!    X's fixed share holds its own charges and its siblings' excess over their shares.
 //!
 //! X returns to `Attached` only after Y has confirmed every charge that X released without it.
 //!
 //! # Why no budget is exceeded
 //!
-//! "Every shard" and "some shard" intersect, and each register is linearizable. So while X has fenced Y,
-//! Y releases nothing without X; and Y was `Attached`, so X has all that Y released before. For any two
+//! "Every shard" and "some shard" intersect, and each register is linearizable. So while X has fenced Y for a key,
+//! Y releases nothing for it without X; and Y was `Attached`, so X has all that Y released before. For any two
 //! released charges of X and Y, then, either one's agent counted the other when it decided, or both agents
 //! were detached and stayed within their shares, which add up to the budget. No step depends on a timeout.
 //!
@@ -31,6 +31,7 @@ use bulwark_types::{
     MAX_AGENT_COUNT,
     ids::ShardId,
     sibling_register::{
+        KeyFilter,
         SiblingMode::{self, Attached, Detached, Fenced},
         SiblingRegister, SiblingRow, SiblingWrite,
     },
@@ -54,7 +55,7 @@ pub struct Ticket {
 pub enum Release {
     /// The contribution may leave.
     Granted,
-    /// A sibling has taken the last unit first.
+    /// A sibling has taken the last unit first, or may have under a fence.
     Exhausted,
     /// A responsive sibling has yet to confirm the charge.
     AwaitsSibling,
@@ -62,7 +63,7 @@ pub enum Release {
     AwaitsDetachment,
     /// The agent is detached and beyond its share, so it needs a confirmation or a fence.
     AwaitsFence {
-        /// Whether the share is above 0.
+        /// Whether an unused budget has a unit in the share.
         has_share: bool,
     },
 }
@@ -89,6 +90,8 @@ struct ShardState {
     register: SiblingRegister,
     /// The modes that this shard lets the agent rely on.
     granted_modes: Modes,
+    /// The keys of the write that granted them.
+    granted_keys: KeyFilter,
     /// The write in progress, and the modes that it grants.
     pending_write: Option<(SiblingWrite, Modes)>,
 }
@@ -102,6 +105,8 @@ pub struct Siblings {
     /// Charges up to this sequence number count in every decision.
     priority_sequence: u64,
     links: BTreeMap<u8, Link>,
+    /// The keys that have needed a fence, since no link requested one.
+    requested_keys: KeyFilter,
     /// `None` until the shard has answered.
     shards: BTreeMap<ShardId, Option<ShardState>>,
     /// The shards whose last request has failed.
@@ -112,6 +117,24 @@ fn get_mode(register: &SiblingRegister, agent_index: u8, sibling_index: u8) -> O
     (register.rows.get(&agent_index)).map(|row| row.modes[usize::from(sibling_index)])
 }
 
+/// Returns the keys for which the agent with `agent_index` has fenced the one with `sibling_index`.
+fn get_fenced_keys(
+    register: &SiblingRegister,
+    agent_index: u8,
+    sibling_index: u8,
+) -> Option<&KeyFilter> {
+    let row = register.rows.get(&agent_index)?;
+    (row.modes[usize::from(sibling_index)] == Fenced).then_some(&row.fenced_keys)
+}
+
+/// Which of an agent's lost charges its siblings can lack too.
+pub enum Loss {
+    Nothing,
+    /// Those within its share, and any for these keys.
+    Share(KeyFilter),
+    Everything,
+}
+
 impl Siblings {
     pub fn new(limits: Limits, restored_sequence: u64) -> Self {
         Self {
@@ -120,6 +143,7 @@ impl Siblings {
             is_verified: limits.agent_count == 1,
             priority_sequence: 0,
             links: BTreeMap::new(),
+            requested_keys: KeyFilter::default(),
             shards: BTreeMap::new(),
             failed_shards: BTreeSet::new(),
         }
@@ -200,7 +224,11 @@ impl Siblings {
         if is_responsive {
             link.requested_mode = Attached;
         }
-        std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive
+        let was_responsive = std::mem::replace(&mut link.is_responsive, is_responsive);
+        if (self.links.values()).all(|link| link.requested_mode != Fenced) {
+            self.requested_keys = KeyFilter::default();
+        }
+        was_responsive != is_responsive
     }
 
     pub fn has_exchanged_with_all(&self) -> bool {
@@ -211,16 +239,37 @@ impl Siblings {
         self.shards.values().flatten().map(|shard| &shard.register)
     }
 
-    /// Returns whether a sibling had every charge that this agent released before its start, or `None`
+    /// Returns the keys of this agent's fences in any shard.
+    fn collect_own_fenced_keys(&self) -> KeyFilter {
+        let mut keys = KeyFilter::default();
+        let rows =
+            (self.list_registers()).filter_map(|register| register.rows.get(&self.agent_index));
+        rows.for_each(|row| keys.add_filter(&row.fenced_keys));
+        keys
+    }
+
+    /// Bounds the charges that this agent released before its start and no sibling has. Returns `None`
     /// until every shard has answered. The agent writes no row while it catches up.
-    pub fn was_replicated(&self) -> Option<bool> {
-        let has_every_charge = |(&index, link): (&u8, &Link)| {
-            !link.was_catching_up
-                && (self.list_registers())
-                    .all(|register| get_mode(register, self.agent_index, index) == Some(Attached))
+    pub fn bound_loss(&self) -> Option<Loss> {
+        if self.links.is_empty() {
+            return Some(Loss::Everything);
+        }
+        let is_attached = |&index: &u8| {
+            (self.list_registers())
+                .all(|register| get_mode(register, self.agent_index, index) == Some(Attached))
         };
-        (self.links.is_empty() || self.has_read_all_shards())
-            .then(|| self.links.iter().any(has_every_charge))
+        let keys = self.collect_own_fenced_keys();
+        // This journal can have had the only copy of the charges of a sibling that had to catch up too.
+        let loss = if self.links.values().any(|link| link.was_catching_up) {
+            Loss::Everything
+        } else if self.links.keys().any(is_attached) {
+            Loss::Nothing
+        } else if keys.is_saturated() {
+            Loss::Everything
+        } else {
+            Loss::Share(keys)
+        };
+        self.has_read_all_shards().then_some(loss)
     }
 
     /// Returns whether no shard has a row of this agent.
@@ -240,24 +289,45 @@ impl Siblings {
         !self.shards.is_empty() && self.shards.values().all(Option::is_some)
     }
 
-    fn get_granted_mode(&self, index: u8) -> SiblingMode {
-        let modes = self.shards.values().map(|shard| {
-            (shard.as_ref()).map_or(Attached, |shard| shard.granted_modes[usize::from(index)])
-        });
-        match modes.clone().min() {
-            Some(Fenced) => Fenced,
-            _ => modes.max().unwrap_or(Attached).min(Detached),
+    /// Returns `None` if the agent has detached from the sibling with `index`, which has fenced it for `key`.
+    fn get_granted_mode(&self, index: u8, key: &BucketKey) -> Option<SiblingMode> {
+        let get_mode = |shard: &ShardState| match shard.granted_modes[usize::from(index)] {
+            Attached => Some(Attached),
+            Fenced if shard.granted_keys.contains(key) => Some(Fenced),
+            _ => get_fenced_keys(&shard.register, index, self.agent_index)
+                .is_none_or(|keys| !keys.contains(key))
+                .then_some(Detached),
+        };
+        let modes = Vec::from_iter(
+            (self.shards.values()).map(|shard| shard.as_ref().map_or(Some(Attached), get_mode)),
+        );
+        match (modes.iter().min(), modes.iter().max()) {
+            (Some(Some(Fenced)), _) => Some(Fenced),
+            (_, Some(Some(Detached | Fenced))) => Some(Detached),
+            (Some(None), _) => None,
+            _ => Some(Attached),
         }
     }
 
-    /// Returns a sibling that has fenced this agent in every shard that has answered. One that confirms
-    /// charges counts only with `includes_responsive`.
+    /// Returns whether, in every shard that has answered, the sibling with `index` has fenced this agent for
+    /// keys that `is_selected` accepts.
+    fn has_fenced(&self, index: u8, is_selected: impl Fn(&KeyFilter) -> bool) -> bool {
+        let filters = (self.list_registers())
+            .map(|register| get_fenced_keys(register, index, self.agent_index));
+        filters.map(|keys| keys.is_some_and(&is_selected)).min() == Some(true)
+    }
+
+    /// Returns whether an unresponsive sibling may have exhausted the budget of `key`.
+    pub fn is_key_fenced(&self, key: &BucketKey) -> bool {
+        (self.links.iter()).any(|(&index, link)| {
+            !link.is_responsive && self.has_fenced(index, |keys| keys.contains(key))
+        })
+    }
+
+    /// Returns a sibling that has fenced this agent for all keys. One that confirms charges counts only
+    /// with `includes_responsive`.
     pub fn find_fencing_sibling(&self, includes_responsive: bool) -> Option<u8> {
-        let has_fenced = |index| {
-            let modes =
-                (self.list_registers()).map(|register| get_mode(register, index, self.agent_index));
-            modes.min() == Some(Some(Fenced))
-        };
+        let has_fenced = |index| self.has_fenced(index, KeyFilter::is_saturated);
         let is_unresponsive =
             |link: &Link| !link.is_responsive || link.confirmed_sequence.is_none();
         (self.links.iter()).find_map(|(&index, link)| {
@@ -276,12 +346,14 @@ impl Siblings {
         })
     }
 
-    /// Decides on `ticket`, whose budget is `bucket`. `floor` has the budget time.
+    /// Decides on `ticket`, whose budget is `bucket`. `floor` has the budget time. `lost_count` is the part
+    /// of this agent's share that its lost records take.
     pub fn decide_release(
         &mut self,
         ticket: Ticket,
         bucket: &Bucket,
         floor: Level,
+        lost_count: f64,
         limits: Limits,
     ) -> Release {
         // An older charge of this agent pays for a retry, so its `sequence` gives it no priority.
@@ -306,14 +378,16 @@ impl Siblings {
         {
             return Release::Exhausted;
         }
-        let unconfirmed = Vec::from_iter(self.links.iter().filter_map(|(&index, link)| {
-            // While the sibling is responsive, a remaining grant is not used, so that it can be returned.
-            let mode = match link.requested_mode {
-                Attached => Attached,
-                _ => self.get_granted_mode(index),
-            };
-            (link.confirmed_sequence < Some(ticket.sequence)).then_some((index, mode))
-        }));
+        let links =
+            (self.links.iter()).filter(|(_, link)| link.confirmed_sequence < Some(ticket.sequence));
+        // While the sibling is responsive, a remaining grant is not used, so that it can be returned.
+        let modes = links.map(|(&index, link)| match link.requested_mode {
+            Attached => Some((index, Attached)),
+            _ => Some((index, self.get_granted_mode(index, &ticket.key)?)),
+        });
+        let Some(unconfirmed) = modes.collect::<Option<Vec<_>>>() else {
+            return Release::Exhausted;
+        };
         let release = match unconfirmed.iter().map(|&(_, mode)| mode).min() {
             Some(Attached) => {
                 let mut release = Release::AwaitsSibling;
@@ -324,8 +398,9 @@ impl Siblings {
                 return release;
             }
             Some(Detached) if !bucket.is_within_share(last_id.0, floor.time, limits) => {
+                self.requested_keys.insert(&ticket.key);
                 Release::AwaitsFence {
-                    has_share: limits.compute_share(self.agent_index).query_count > 0.0,
+                    has_share: (limits.compute_share(self.agent_index)).can_hold(lost_count + 1.0),
                 }
             }
             _ => Release::Granted,
@@ -373,8 +448,9 @@ impl Siblings {
         }
         let granted = match (sibling_mode, requested) {
             (Some(Attached), requested) => requested,
-            (Some(Detached), requested) => requested.min(Detached),
-            (Some(Fenced), _) => Attached,
+            // A detachment without any key would only end the sibling's fence.
+            (Some(Fenced), _) if register.rows[&index].fenced_keys.is_saturated() => Attached,
+            (Some(Detached | Fenced), requested) => requested.min(Detached),
             // The sibling may not know this shard, and may have fenced this agent in the others.
             (None, _) if has_row_elsewhere || !self.has_read_all_shards() => Attached,
             // The sibling has never run, but an earlier release may have used its share.
@@ -402,16 +478,28 @@ impl Siblings {
         records_sequence: bool,
     ) -> Option<SiblingWrite> {
         let register = &self.shards.get(&shard)?.as_ref()?.register;
-        let current = register.rows.get(&self.agent_index).copied();
+        let current = register.rows.get(&self.agent_index).cloned();
         if current.is_none() && !self.has_read_all_shards() {
             return None;
         }
         let plans: [_; MAX_AGENT_COUNT as usize] =
             std::array::from_fn(|index| self.plan_mode(register, index as u8));
         let (modes, granted_modes) = (plans.map(|plan| plan.0), plans.map(|plan| plan.1));
+        let mut fenced_keys = KeyFilter::default();
+        if modes.contains(&Fenced) {
+            fenced_keys = self.collect_own_fenced_keys();
+        }
+        // A key that is not granted would only take the sibling's share of it.
+        if granted_modes.contains(&Fenced) && self.failed_shards.is_empty() {
+            fenced_keys.add_filter(&self.requested_keys);
+        }
         let write = SiblingWrite {
             expected_version: register.version,
-            row: SiblingRow { sequence, modes },
+            row: SiblingRow {
+                sequence,
+                modes,
+                fenced_keys,
+            },
         };
         let state = self.shards.get_mut(&shard)?.as_mut()?;
         // A grant ends before its return is sent, since that can be applied without an answer. For the
@@ -419,10 +507,11 @@ impl Siblings {
         state.granted_modes =
             std::array::from_fn(|index| state.granted_modes[index].min(granted_modes[index]));
         let is_needed = state.granted_modes != granted_modes
+            || (granted_modes.contains(&Fenced) && state.granted_keys != write.row.fenced_keys)
             || current.is_none_or(|row| {
                 row.modes != modes || (records_sequence && row.sequence != sequence)
             });
-        state.pending_write = is_needed.then_some((write, granted_modes));
+        state.pending_write = is_needed.then(|| (write.clone(), granted_modes));
         is_needed.then_some(write)
     }
 
@@ -440,11 +529,13 @@ impl Siblings {
         let is_outdated =
             previous.is_none() && row.is_some_and(|row| row.sequence > self.restored_sequence);
         let mut granted_modes = [Attached; MAX_AGENT_COUNT as usize];
+        let mut granted_keys = KeyFilter::default();
         if let Some(mut previous) = previous {
             if let Some((write, modes)) = previous.pending_write {
+                let keys = write.row.fenced_keys.clone();
                 previous.register.apply_write(self.agent_index, write);
                 if previous.register == register {
-                    previous.granted_modes = modes;
+                    (previous.granted_modes, previous.granted_keys) = (modes, keys);
                 }
             }
             // A restored shard can have lost the row.
@@ -452,6 +543,9 @@ impl Siblings {
                 granted_modes = std::array::from_fn(|index| {
                     previous.granted_modes[index].min(row.modes[index])
                 });
+                if previous.granted_keys == row.fenced_keys {
+                    granted_keys = previous.granted_keys;
+                }
             }
         }
         self.is_verified = true;
@@ -461,6 +555,7 @@ impl Siblings {
             Some(ShardState {
                 register,
                 granted_modes,
+                granted_keys,
                 pending_write: None,
             }),
         );

@@ -2,10 +2,13 @@
 //!
 //! The shard only compares and swaps the value. The `journal` crate has the rules for changing it.
 
+mod key_filter;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::key_filter::KeyFilter;
 use crate::MAX_AGENT_COUNT;
 
 /// What an agent declares about one sibling.
@@ -15,17 +18,19 @@ pub enum SiblingMode {
     Attached,
     /// The agent may contribute without the sibling, within its fixed share.
     Detached,
-    /// The agent may contribute without the sibling, and the sibling may not without the agent.
+    /// The agent may also exceed its share for its `fenced_keys`, for which the sibling may not contribute without it.
     Fenced,
 }
 
 /// The declarations of one agent. Only that agent changes them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiblingRow {
     /// The agent's journal has reached this sequence number, so one below it is an outdated copy.
     pub sequence: u64,
     /// By the sibling's index.
     pub modes: [SiblingMode; MAX_AGENT_COUNT as usize],
+    /// Empty unless a mode is `Fenced`.
+    pub fenced_keys: KeyFilter,
 }
 
 /// The rows of one bank in one shard.
@@ -38,7 +43,7 @@ pub struct SiblingRegister {
 }
 
 /// Replaces the caller's row if no other write has been applied since it read the register.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiblingWrite {
     /// The `version` that the caller has read.
     pub expected_version: u64,

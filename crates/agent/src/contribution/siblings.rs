@@ -100,7 +100,8 @@ async fn update_register(
             Ok(journal.plan_register_write(shard, records_sequence))
         });
         let write = plan.await?;
-        if write.is_none() && has_read {
+        let has_write = write.is_some();
+        if !has_write && has_read {
             return Ok(has_written);
         }
         let request = async {
@@ -130,7 +131,7 @@ async fn update_register(
             .signals
             .state_changed
             .send_replace(());
-        (has_read, has_written, records_sequence) = (true, write.is_some(), false);
+        (has_read, has_written, records_sequence) = (true, has_write, false);
     }
 }
 

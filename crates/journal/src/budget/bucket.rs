@@ -235,7 +235,13 @@ impl Bucket {
     }
 
     /// Returns the level at `time` of the charges of `origin` up to `last_sequence`, in a bucket of its share.
-    fn count_share(&self, origin: u8, last_sequence: u64, time: Timestamp, limits: Limits) -> f64 {
+    pub fn count_share(
+        &self,
+        origin: u8,
+        last_sequence: u64,
+        time: Timestamp,
+        limits: Limits,
+    ) -> f64 {
         let folded = self.folded.get(&origin).copied().unwrap_or_default();
         (self.charges.iter())
             .filter(|charge| charge.origin == origin && charge.sequence <= last_sequence)

@@ -11,7 +11,7 @@ use crate::{
     clock::HostTime,
     error::Result,
     record::{Outcome, Record},
-    siblings::{Release, Ticket},
+    siblings::{Loss, Release, Ticket},
 };
 
 impl<S: Table> Journal<S> {
@@ -32,12 +32,16 @@ impl<S: Table> Journal<S> {
         let Some(floor) = self.state.pending_floor.filter(is_ready) else {
             return;
         };
-        match (floor.query_count > 0.0).then(|| self.siblings.was_replicated()) {
+        match (floor.query_count > 0.0).then(|| self.siblings.bound_loss()) {
             Some(None) => return,
-            Some(Some(false)) => {
+            Some(Some(Loss::Everything)) => {
                 self.state.floor = self.state.floor.raise_to(floor, self.limits.get_capacity())
             }
-            Some(Some(true)) | None => {}
+            Some(Some(Loss::Share(keys))) => {
+                self.sequence += 1;
+                (self.state.losses).add_loss(self.sequence, floor.time, keys, self.limits);
+            }
+            Some(Some(Loss::Nothing)) | None => {}
         }
         self.siblings.record_catch_up(self.sequence);
         (self.state.pending_floor, self.has_state_changed) = (None, true);
@@ -55,8 +59,9 @@ impl<S: Table> Journal<S> {
         let floors = self.state.siblings.values().map(|sibling| sibling.floor);
         let counts = (floors.chain([self.state.floor]))
             .map(|floor| floor.drain_until(time, capacity).query_count);
+        let unused_bucket = self.state.losses.build_unused_bucket(self.limits);
         Level {
-            query_count: counts.fold(0.0, f64::max),
+            query_count: counts.fold(unused_bucket.count_queries(time, self.limits), f64::max),
             time,
         }
     }
@@ -64,6 +69,7 @@ impl<S: Table> Journal<S> {
     pub(super) fn get_budgets(&mut self) -> Budgets<'_, S> {
         Budgets {
             floor: self.get_floor(),
+            losses: &self.state.losses,
             limits: self.limits,
             table: &mut self.storage,
             records: &mut self.staged_budget_records,
@@ -77,6 +83,10 @@ impl<S: Table> Journal<S> {
         if let Some(query) = &row.query {
             if self.describe_catch_up(false).is_some() {
                 return Ok(Err(Denial::CatchingUp));
+            }
+            // A submitter can cause this, so it must not read as an outage.
+            if self.siblings.is_key_fenced(&query.keys.key) {
+                return Ok(Err(Denial::Exhausted(Vec::new())));
             }
             let (sequence, is_committed) =
                 (self.sequence + 1, row.audit.outcome == Outcome::Contributed);
@@ -154,11 +164,19 @@ impl<S: Table> Journal<S> {
 
     /// Decides whether the contribution of `ticket` may leave.
     pub fn decide_release(&mut self, ticket: Ticket) -> Result<Release> {
-        let bucket: Bucket = self.storage.read_entry(&ticket.key)?.unwrap_or_default();
-        let floor = self.get_floor();
+        let mut bucket: Bucket = self.storage.read_entry(&ticket.key)?.unwrap_or_default();
+        let (floor, losses, limits) = (self.get_floor(), &self.state.losses, self.limits);
+        // The exchange may have brought a sibling's loss.
+        losses.add_to_bucket(Some(&ticket.key), &mut bucket, limits);
+        let lost_count = (losses.build_unused_bucket(limits)).count_share(
+            limits.agent_index,
+            u64::MAX,
+            floor.time,
+            limits,
+        );
         Ok(self
             .siblings
-            .decide_release(ticket, &bucket, floor, self.limits))
+            .decide_release(ticket, &bucket, floor, lost_count, limits))
     }
 
     /// Lists the charges of the budget of `key` that the ledger can still prove unused.

@@ -8,7 +8,7 @@ use bulwark_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    budget::{BudgetRecord, Level},
+    budget::{BudgetRecord, Level, Losses},
     error::Result,
     journal::Journal,
     position::Cursor,
@@ -45,6 +45,7 @@ pub struct ExchangeMessage {
     unconfirmed_sequence: u64,
     is_catching_up: bool,
     floor: Level,
+    losses: Losses,
     /// How much of the receiver's journal the sender has on disk.
     cursor: Option<Cursor>,
     /// `None` until the sender knows the receiver's cursor.
@@ -152,6 +153,7 @@ impl Journal {
             unconfirmed_sequence: self.siblings.get_unconfirmed_sequence(),
             is_catching_up: self.state.pending_floor.is_some(),
             floor: self.state.floor,
+            losses: self.state.losses.clone(),
             cursor: (self.state.siblings.get(&sibling_index)).and_then(|sibling| sibling.cursor),
             page: sibling_cursor
                 .map(|cursor| self.read_page(cursor))
@@ -170,6 +172,12 @@ impl Journal {
             sibling_index,
             message.unconfirmed_sequence,
             message.is_catching_up,
+        );
+        self.has_state_changed |= (self.state.losses).merge_losses(
+            message.losses,
+            offset_ms,
+            self.clock.time,
+            self.limits,
         );
         let sibling = self.state.siblings.entry(sibling_index).or_default();
         if sibling.floor.query_count != message.floor.query_count {

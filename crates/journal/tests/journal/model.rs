@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{siblings::TestBank, support::*};
 
 const STEP_COUNT: u32 = 3000;
+const DAMAGE_STEP: u32 = 600;
 /// Each borrower is asked about for twice this many steps.
 const STEPS_PER_BORROWER: u32 = 60;
 
@@ -110,7 +111,9 @@ impl Model {
             }
             Payload::Write(write) => {
                 let register = &mut self.bank.registers[target];
-                write.inspect(|&write| register.apply_write(index as u8, write));
+                if let Some(write) = write {
+                    register.apply_write(index as u8, write);
+                }
                 return self
                     .messages
                     .push((call, Payload::Register(register.clone())));
@@ -167,6 +170,10 @@ impl Model {
             self.bank.agents[sibling].get_journal().sync_rows().unwrap();
             self.bank.agents[index].restore_backup(&Vec::new());
         }
+        self.restart_agent(index);
+    }
+
+    fn restart_agent(&mut self, index: usize) {
         self.bank.restart_agent(index);
         self.shard_counts[index] = self.bank.registers.len();
         self.open_calls.retain(|link, _| link.0 != index);
@@ -197,8 +204,9 @@ impl Model {
     }
 }
 
-/// Returns the number of budgets that were used up.
-fn run_seed(seed: u64) -> usize {
+/// Returns the number of budgets that were used up. With `has_damage`, one agent loses its newest records,
+/// whether or not a sibling has them, and no agent crashes afterwards.
+fn run_seed(seed: u64, has_damage: bool) -> usize {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (agent_count, shard_count) = (rng.random_range(2..=3), rng.random_range(1..=2));
     let max_count = rng.random_range(1..=4);
@@ -213,7 +221,13 @@ fn run_seed(seed: u64) -> usize {
         released_jobs: BTreeMap::new(),
     };
     for step in 0..STEP_COUNT {
+        if has_damage && step == DAMAGE_STEP {
+            let index = model.choose_link().0;
+            model.bank.damage_journal(index);
+            model.restart_agent(index);
+        }
         match model.rng.random_range(0..1000) {
+            0..3 if has_damage && step >= DAMAGE_STEP => {}
             0..3 => model.crash_agent(),
             3..5 => model.change_topology(),
             5..15 => model.change_partition(),
@@ -240,9 +254,8 @@ fn run_seed(seed: u64) -> usize {
     {
         agent.journal = None;
     }
-    assert_eq!(
-        bank.exhaust_budget(survivor, u32::MAX),
-        max_count,
+    assert!(
+        has_damage || bank.exhaust_budget(survivor, u32::MAX) == max_count,
         "seed {seed}: an unused budget has shrunk"
     );
     for (&borrower, jobs) in &released_jobs {
@@ -257,14 +270,23 @@ fn run_seed(seed: u64) -> usize {
         .count()
 }
 
-#[test]
-fn no_crash_partition_or_lost_disk_exceeds_a_budget() {
+fn run_seeds(has_damage: bool, min_exhausted_count: usize) {
     let range = std::env::var("SIMULATION_SEEDS").unwrap_or("0..200".into());
     let (start, end) = range.split_once("..").unwrap();
     let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
-    let exhausted_count: usize = seeds.clone().map(run_seed).sum();
+    let exhausted_count: usize = seeds.clone().map(|seed| run_seed(seed, has_damage)).sum();
     assert!(
-        exhausted_count > 5 * seeds.count(),
+        exhausted_count > min_exhausted_count * seeds.count(),
         "only {exhausted_count} budgets were used up"
     );
+}
+
+#[test]
+fn no_crash_partition_or_lost_disk_exceeds_a_budget() {
+    run_seeds(false, 5);
+}
+
+#[test]
+fn no_damaged_journal_exceeds_a_budget() {
+    run_seeds(true, 2);
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use bulwark_journal::{Denial, Query, Release};
+use bulwark_journal::{Denial, Query, Release, request_loss_acceptance};
 use bulwark_types::{ids::ShardId, sibling_register::SiblingRegister};
 
 use crate::support::*;
@@ -56,6 +56,13 @@ impl TestBank {
     pub fn restart_agent(&mut self, index: usize) {
         self.agents[index].restart();
         self.install_topology(index);
+    }
+
+    /// Crashes the agent with `index`, and deletes the records that its index lacks.
+    pub fn damage_journal(&mut self, index: usize) {
+        self.agents[index].journal = None;
+        (self.agents[index].list_files("open").iter())
+            .for_each(|path| fs::remove_file(path).unwrap());
     }
 
     /// Returns the number of calls.
@@ -253,7 +260,10 @@ fn fenced_emptied_outdated_or_damaged_agent_catches_up_before_it_contributes() {
             bank.settle();
             assert_eq!(
                 bank.agents[0].charge_query(build_query(1, 1)),
-                Err(Denial::CatchingUp),
+                Err(match fault {
+                    "fenced" => Denial::Exhausted(Vec::new()),
+                    _ => Denial::CatchingUp,
+                }),
                 "{fault}"
             );
         }
@@ -398,9 +408,7 @@ fn race_for_the_last_units_grants_exactly_those() {
     );
 }
 
-/// See `journal/bug-one-agent-stops-its-sibling.md`.
 #[test]
-#[should_panic(expected = "SIBLING1: the fenced agent refuses a borrower with an unused budget")]
 fn fenced_agent_keeps_its_share_of_other_budgets_while_its_sibling_is_down() {
     let mut bank = TestBank::start(2, 1, 3);
     bank.agents[0].journal = None;
@@ -411,13 +419,11 @@ fn fenced_agent_keeps_its_share_of_other_budgets_while_its_sibling_is_down() {
     assert_eq!(bank.exhaust_budget(0, 1), 0);
     assert!(
         bank.exhaust_budget(0, 2) > 0,
-        "SIBLING1: the fenced agent refuses a borrower with an unused budget"
+        "the fenced agent refuses a borrower with an unused budget"
     );
 }
 
-/// See `journal/bug-one-agent-stops-its-sibling.md`.
 #[test]
-#[should_panic(expected = "SIBLING2: the intact agent has lost its share")]
 fn loss_of_charges_within_one_share_leaves_the_share_of_the_sibling() {
     let mut bank = TestBank::start(2, 1, 3);
     bank.agents[1].journal = None;
@@ -428,6 +434,103 @@ fn loss_of_charges_within_one_share_leaves_the_share_of_the_sibling() {
     bank.settle();
     assert!(
         bank.exhaust_budget(1, 2) > 0,
-        "SIBLING2: the intact agent has lost its share"
+        "the intact agent has lost its share"
     );
+}
+
+#[test]
+fn agent_that_is_fenced_for_one_budget_and_its_sibling_keep_to_their_shares_of_the_others() {
+    let mut bank = TestBank::start(2, 2, 3);
+    bank.isolated_agents = vec![0];
+    let requests = [
+        (1, 1),
+        (1, 2),
+        (0, 1),
+        (0, 2),
+        (0, 3),
+        (1, 3),
+        (1, 4),
+        (0, 4),
+    ];
+    assert_eq!(
+        requests.map(|(index, borrower)| bank.exhaust_budget(index, borrower)),
+        [3, 3, 0, 0, 2, 1, 1, 2]
+    );
+    assert_eq!(bank.agents[0].get_journal().describe_fault(), None);
+}
+
+#[test]
+fn fence_of_very_many_budgets_is_an_outage_and_ends_with_the_catch_up() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.isolated_agents = vec![0];
+    assert!((0..700).all(|borrower| bank.exhaust_budget(1, borrower) == 3));
+    bank.settle();
+    assert_eq!(
+        bank.agents[0].charge_query(build_query(1000, 1)),
+        Err(Denial::CatchingUp)
+    );
+    assert!(bank.agents[0].get_journal().describe_fault().is_some());
+    bank.isolated_agents.clear();
+    bank.settle();
+    bank.isolated_agents = vec![0];
+    assert_eq!(
+        [(1, 1000), (0, 1001), (0, 5)]
+            .map(|(index, borrower)| bank.exhaust_budget(index, borrower)),
+        [3, 2, 0]
+    );
+}
+
+/// Lets the agent with `index` contribute about borrower 0 without its sibling, and lose that record.
+fn lose_share(bank: &mut TestBank, index: usize) {
+    bank.isolated_agents = vec![index];
+    assert!(bank.request_contribution(index, build_query(0, index as u32)));
+    bank.damage_journal(index);
+    bank.isolated_agents.clear();
+    (0..2).for_each(|index| bank.restart_agent(index));
+    bank.settle();
+}
+
+#[test]
+fn lost_share_adds_to_the_known_queries_until_it_is_restored_or_accepted() {
+    let mut bank = TestBank::start(2, 1, 3);
+    assert!(bank.request_contribution(1, build_query(1, 1)));
+    lose_share(&mut bank, 0);
+    let requests = [(0, 1), (1, 1), (0, 2), (1, 2), (1, 3), (0, 3)];
+    assert_eq!(
+        requests.map(|(index, borrower)| bank.exhaust_budget(index, borrower)),
+        [0, 0, 1, 0, 1, 0]
+    );
+    (0..2).for_each(|index| bank.restart_agent(index));
+    (bank.agents.iter_mut()).for_each(|agent| agent.advance_time(UNIT_MS));
+    bank.settle();
+    assert_eq!(
+        [1, 2, 4].map(|borrower| bank.exhaust_budget(1, borrower)),
+        [1, 1, 2]
+    );
+    request_loss_acceptance(bank.agents[0].directory.path()).unwrap();
+    bank.agents[0].get_journal().maintain_files().unwrap();
+    bank.settle();
+    assert_eq!(
+        [(0, 5), (1, 6)].map(|(index, borrower)| bank.exhaust_budget(index, borrower)),
+        [3, 3]
+    );
+}
+
+#[test]
+fn lost_share_counts_once_in_a_large_budget() {
+    let mut bank = TestBank::start(2, 1, 200);
+    lose_share(&mut bank, 0);
+    let granted_jobs =
+        (0..120).filter(|&job| bank.request_contribution(job as usize % 2, build_query(1, job)));
+    assert_eq!(granted_jobs.count(), 100);
+}
+
+#[test]
+fn loss_of_every_share_is_an_outage() {
+    let mut bank = TestBank::start(2, 1, 3);
+    (0..2).for_each(|index| lose_share(&mut bank, index));
+    for agent in &mut bank.agents {
+        assert_eq!(agent.charge_query(build_query(1, 1)), Err(Denial::NoUnits));
+        assert!(agent.get_journal().describe_fault().is_some());
+    }
 }

@@ -10,6 +10,7 @@ use bulwark_types::{
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey, SeedTableId, ShardId},
     job::SealedInput,
     record::SignedRecord,
+    sibling_register::KeyFilter,
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -121,6 +122,7 @@ convert_scalars! {
     SignedRecord as SignedRecord: |value| value, value.clone();
     SealedInput as Bytes: |value| Self(value), value.0.clone();
     EncryptedRequest as Bytes: |value| Self(value), value.0.clone();
+    KeyFilter as Vec<u8>: |value| Self(value), value.0.clone();
     RowSet as u64: |value| Self(value), value.0;
     VerdictNonce as [u8; 16]: |value| Self(value), value.0;
     BankId as u16: |value| Self(value), value.0;

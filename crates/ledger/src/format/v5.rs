@@ -17,7 +17,7 @@ define_stored_types! {
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };
 
     enum SiblingMode = sibling_register::SiblingMode { Attached, Detached, Fenced };
-    struct SiblingRow = sibling_register::SiblingRow { sequence: u64, modes: [SiblingMode; 8] };
+    struct SiblingRow = sibling_register::SiblingRow { sequence: u64, modes: [SiblingMode; 8], fenced_keys: Vec<u8> };
     struct SiblingWrite = sibling_register::SiblingWrite { expected_version: u64, row: SiblingRow };
     struct SiblingRegister = sibling_register::SiblingRegister { version: u64, rows: Vec<(u8, SiblingRow)> };
 

@@ -2,10 +2,10 @@
 
 use bulwark_types::{
     ids::AgentId,
-    sibling_register::{SiblingRegister, SiblingWrite},
+    sibling_register::{KeyFilter, SiblingRegister, SiblingWrite},
 };
 
-use super::{Ledger, RequestError};
+use super::{Ledger, RequestError, validation::check_count};
 use crate::command::Command;
 
 impl Ledger {
@@ -15,6 +15,13 @@ impl Ledger {
         agent: AgentId,
         write: Option<SiblingWrite>,
     ) -> Result<SiblingRegister, RequestError> {
+        if let Some(write) = &write {
+            check_count(
+                "fenced_keys",
+                write.row.fenced_keys.0.len(),
+                KeyFilter::MAX_LENGTH,
+            )?;
+        }
         let (bank, agent_index) = (agent.bank, agent.index);
         match write.map(|write| Command::SwapSiblingRegister {
             bank,
