@@ -1,6 +1,6 @@
 # Stored formats of holds, the second budget and sibling fences
 
-On paper; nothing is built or model-tested.
+On paper. Only a charge's attempt and recovery ID, [SIBLING1 and SIBLING2](bug-one-agent-stops-its-sibling.md) are built, in the unreleased version 1.
 
 ## Problem
 

@@ -1,0 +1,18 @@
+# Successors of the tests of contributions
+
+No test was removed. These replace the contributor's tests in `crates/agent/tests/{budget,protocol}.rs` once requests between agents are deleted. Successors without a path are in `crates/contributor/tests/contributions/`.
+
+| Test | Successor or reason |
+|---|---|
+| `contributor_refuses_every_invalid_header`, `contribution_for_a_later_day_is_refused` | `invalid_row_is_refused_and_recorded_and_delays_no_other`, `invalid_batch_costs_no_budget`, `row_with_another_submitter_than_its_ciphertext_gets_no_position`, and `agent/tests/collection.rs` |
+| `retries_cost_nothing_until_the_ledger_may_have_forgotten_the_job` | `retries_cost_neither_a_unit_nor_a_call_until_the_ledger_may_have_forgotten_the_job` |
+| `only_the_proof_that_a_job_was_never_leased_returns_its_unit` | `only_the_proof_that_an_attempt_was_never_leased_returns_its_unit` |
+| `charge_that_waits_for_the_ledger_is_no_delay_of_the_agent` | `refund_delays_neither_a_new_row_nor_another_refund_nor_the_heartbeats` |
+| `operated_candidate_is_accepted_only_alone_and_while_no_other_group_is_available` | The leader chooses the group. |
+
+Two tests changed, since a fence now covers single budgets. In both, the fenced agent still gives no query of the fenced budget.
+
+| Test | Change |
+|---|---|
+| `fenced_emptied_outdated_or_damaged_agent_catches_up_before_it_contributes` | The fenced case expects `Exhausted`, not `CatchingUp`. |
+| `lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_the_journal` | The fenced agent is ready, and must give exactly its share of another budget. The refusal's reason is no longer asserted. |
