@@ -1,7 +1,7 @@
 # One revision of the request and the receipt
 
 **Problem.** Batches, holds, joint checks and payoffs each change what a check is. Banks verify receipts with their own code, so each change of the receipt costs 60 integrations.
-This entry settles all of them at once, on paper. Only the batches' part is built.
+This entry settled all of them at once, on paper. The last section has what building it changed.
 
 **Rule.** A verifier that follows the documents of 1ae7cd0 still accepts every receipt of a request without new fields, and never accepts a request that omits a field which changed the verdict.
 
@@ -31,3 +31,26 @@ From [the review](batch-review-privacy.md): contributors refuse invalid UTF-8 an
 only once committed ledger time has passed its deadline, since a delayed copy of a refused submission can still be admitted. A refusal's `Retry-After` is encrypted for the submitter, or the leader could link two jobs by it.
 
 `EncryptedRequest` starts with a version, since the ledger stores it. The journal's records of holds are in [their own entry](hold-formats.md).
+
+## What building it changed
+
+**A payoff does not change an application's length.** Two lengths would have needed a list of shapes in each input, two circuits for each policy, and a flag that the leader sees. Instead every application has seven shares and three entries.
+Without a payoff the three shares are zero, and a digest omits exactly such shares. That needs no flag: three members that match digests of four shares hold zeros, so the payoff is zero.
+
+| Option | Who learns of a refinance | Verifier of 1ae7cd0, given the request without its payoff | Bytes |
+|---|---|---|---|
+| Two lengths | Members, and anyone who sees an input's length | Refuses | +402 for a refinance |
+| **One length, zero shares omitted from the digest** | Members | Refuses | +402 for every check: 2% of the 19 kB of inputs for 60 banks |
+| `payoff_commitment`, and another label for the borrower's salt | Nobody | Refuses only if the submitter's agent is honest | +402 and a further sharing |
+
+The second entry had a spare value. It now proves `payoff_balance_cents - payoff_variable_rate_cents`, so the circuit enforces that bound at no cost.
+
+**Why the new loan must pass alone.** Clamping `max(0, debt - payoff)` takes a sign test and a product before the first round: four more rounds. For one limit `L`, `new + max(0, debt - payoff) <= L` holds exactly if `new + debt - payoff <= L` and `new <= L`.
+The second condition has only the desk's own amounts, so the agent and the verifiers test it in plaintext. `random_refinances_match_the_plaintext_and_an_excess_offsets_no_new_loan` checks that equivalence for `dti_ok` and `exposure_ok`.
+It does not hold for `stress_ok`, which mixes two totals: an overstated payment can offset variable-rate debt. An overstated income can do the same, and both are in the receipt.
+
+**A verifier needs the policy for that.** A receipt has only its digest. Built-in rules would cover one policy, and rules in each job document would add 12 kB to it. So a request with a payoff verifies only with the policy's file, which `GET /v1/policies` now returns.
+
+**The hold's ID shares the padded list of the applicants' IDs.** A field of its own would add 128 bytes to every request in the log. `EncryptedRequest` grew from 573 to 603 bytes, and the IDs of a check have 512 bytes together.
+
+**The header's encoding.** `options_commitment` is in `JobSubject`, so the wire encoding of a header changed. Inputs that 1ae7cd0 sealed are bound to the former one, which `encode_as_released` keeps.

@@ -29,7 +29,7 @@ use crate::{
     revisions::describe_unreachable_bank,
     shard::{Shard, ShardView},
     submit_error::SubmitError,
-    validation::Check,
+    validation::{Check, FieldError},
 };
 
 /// The longest wait for named contributors, which also get at most two thirds of the job's timeout.
@@ -66,6 +66,9 @@ pub async fn submit_check(
     let result = match answer_retry(agent.find_previous_job(route).await, request_digest) {
         Some(result) => result,
         None if agent.uses_batches => submission.submit_to_leader().await,
+        None if submission.check.request.application.has_payoff() => Err(
+            SubmitError::InvalidField(FieldError::new("application", "a payoff needs batches")),
+        ),
         None => submission.wait_for_result().await,
     };
     agent
@@ -163,8 +166,7 @@ impl Submission {
                 false => check.contributors.clone(),
             },
             is_consortium_wide: check.is_consortium_wide,
-            borrower_id: check.borrower_id.as_submitted(),
-            application: &check.application,
+            request: &check.request,
             reference: check.reference.as_deref(),
         }
     }

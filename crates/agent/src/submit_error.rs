@@ -4,7 +4,10 @@ use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
 use bulwark_messages::agent_api::ContributionFailureReason;
 use bulwark_types::ids::{BankId, GroupId};
 
-use crate::ledger::{LedgerError, OutcomeLost};
+use crate::{
+    ledger::{LedgerError, OutcomeLost},
+    validation::FieldError,
+};
 
 /// This bank cannot run a check under a policy.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +39,9 @@ pub enum SubmitError {
     },
     #[error(transparent)]
     Policy(PolicyUnavailable),
+    /// The field is invalid under the policy in force, or for this bank.
+    #[error(transparent)]
+    InvalidField(FieldError),
     #[error("the outcome is unknown, so retry with the same Idempotency-Key: {0}")]
     Unknown(String),
     /// The agent's files differ from the shard's. After another attempt, this becomes `Unknown`.

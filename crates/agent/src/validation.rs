@@ -1,9 +1,12 @@
 //! Checks a loan desk's request.
 
-use bulwark_messages::document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS};
+use bulwark_messages::document::{
+    ApplicationError, CheckOptions, CheckRequest, DEFAULT_TIMEOUT_MS, Priority,
+};
+use bulwark_sealing::RequestSecrets;
 use bulwark_types::{
     MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
-    borrower_id::BorrowerId,
+    batch::MAX_BORROWER_LIST_BYTES,
     ids::BankId,
     policy::DEFAULT_POLICY_NAME,
     record::{ClusterRecord, MemberRole},
@@ -11,9 +14,8 @@ use bulwark_types::{
     topology::Topology,
     wire,
 };
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
-pub const BORROWER_ID_FIELD: &str = "borrower_id";
 const CONTRIBUTORS_FIELD: &str = "contributors";
 const CONSORTIUM_WIDE_REQUIRED: &str =
     "must be omitted, since this consortium requires consortium-wide checks";
@@ -35,12 +37,10 @@ impl FieldError {
     }
 }
 
-/// Parses the `borrower_id` of a request, in the format that `topology` declares.
-pub fn parse_borrower_id(text: &str, topology: &Topology) -> Result<BorrowerId, FieldError> {
-    topology
-        .settings
-        .parse_borrower_id(text)
-        .map_err(|error| FieldError::new(BORROWER_ID_FIELD, error.to_string()))
+impl From<ApplicationError> for FieldError {
+    fn from(error: ApplicationError) -> Self {
+        Self::new(error.get_field(), error.to_string())
+    }
 }
 
 pub fn check_reference(reference: &str) -> Result<(), FieldError> {
@@ -56,23 +56,31 @@ pub fn check_reference(reference: &str) -> Result<(), FieldError> {
 /// A request whose every field is valid, except perhaps the name of its policy.
 #[derive(Clone)]
 pub struct Check {
-    pub borrower_id: BorrowerId,
+    pub request: RequestSecrets,
     /// In ascending order.
     pub contributors: Vec<BankId>,
     pub is_consortium_wide: bool,
     pub timeout_ms: u32,
     pub policy_name: String,
     pub reference: Option<String>,
-    pub application: Zeroizing<Application>,
 }
 
 impl Check {
     pub fn new(
-        request: CheckRequest,
+        mut request: CheckRequest,
         topology: &Topology,
         record: &ClusterRecord,
     ) -> Result<Self, FieldError> {
-        let borrower_id = parse_borrower_id(&Zeroizing::new(request.borrower_id), topology)?;
+        let secrets = RequestSecrets {
+            borrower_ids: request.list_applicant_ids(),
+            application: request.application,
+            options: request.get_options(),
+        };
+        request.borrower_id.zeroize();
+        request.co_borrower_ids.zeroize();
+        request.hold.zeroize();
+        (topology.settings.parse_applicants(&secrets.borrower_ids))
+            .map_err(|error| FieldError::new(error.get_field(), error.to_string()))?;
         let timeout_ms = request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !TIMEOUT_RANGE_MS.contains(&timeout_ms) {
             let (minimum, maximum) = TIMEOUT_RANGE_MS.into_inner();
@@ -83,19 +91,52 @@ impl Check {
             .reference
             .as_deref()
             .map_or(Ok(()), check_reference)?;
-        let application = Zeroizing::new(request.application);
-        (application.validate())
-            .map_err(|error| FieldError::new(error.get_field(), error.to_string()))?;
+        secrets.application.validate()?;
+        if let Some(hold) = &secrets.options.hold {
+            (hold.validate())
+                .map_err(|error| FieldError::new(error.get_field(), error.to_string()))?;
+            if request.contributors.is_some() {
+                return Err(FieldError::new(
+                    "hold",
+                    "needs a consortium-wide check; omit contributors",
+                ));
+            }
+        }
+        if !secrets.has_valid_length() {
+            let cause = format!(
+                "borrower_id, co_borrower_ids and hold.id must have at most {MAX_BORROWER_LIST_BYTES} bytes together, with one between each two"
+            );
+            let field = if secrets.borrower_ids.len() > 1 {
+                "co_borrower_ids"
+            } else {
+                "hold.id"
+            };
+            return Err(FieldError::new(field, cause));
+        }
+        refuse_unsupported_fields(&secrets)?;
         Ok(Self {
-            borrower_id,
+            request: secrets,
             is_consortium_wide: request.contributors.is_none(),
             contributors: list_contributors(request.contributors, topology, record)
                 .map_err(|cause| FieldError::new(CONTRIBUTORS_FIELD, cause))?,
             timeout_ms,
             reference: request.reference,
             policy_name: (request.policy).unwrap_or_else(|| DEFAULT_POLICY_NAME.to_owned()),
-            application,
         })
+    }
+}
+
+fn refuse_unsupported_fields(request: &RequestSecrets) -> Result<(), FieldError> {
+    let options = &request.options;
+    let unsupported_fields = [
+        ("co_borrower_ids", request.borrower_ids.len() > 1),
+        ("hold", options.hold.is_some()),
+        ("priority", options.priority != Priority::Live),
+        ("callback", !options.has_callback),
+    ];
+    match unsupported_fields.iter().find(|(_, is_used)| *is_used) {
+        Some((field, _)) => Err(FieldError::new(*field, "is not supported by this version")),
+        None => Ok(()),
     }
 }
 
@@ -103,8 +144,13 @@ impl Check {
 /// version are not part of it. Nor is a variable-rate amount of 0, so that a retry matches the
 /// request digest of a job that release 0.1 stored. A consortium-wide check has an empty list, which
 /// no other valid request has, so its retry matches after a change of members.
+///
+/// The fields of receipt revision 3 follow a length that no reference has, and only if one of them is used.
 pub fn encode_canonically(request: &CheckRequest) -> Zeroizing<Vec<u8>> {
-    let [income, requested, payment, variable_rate] = request.application.list_amounts();
+    let [income, requested, payment, variable_rate, payoff @ ..] =
+        request.application.list_amounts();
+    let co_borrower_ids = request.co_borrower_ids.as_deref().unwrap_or_default();
+    let additions = (co_borrower_ids, payoff, request.get_options());
     let mut contributors = request.contributors.clone().unwrap_or_default();
     contributors.sort_unstable();
     let fields = (
@@ -114,6 +160,9 @@ pub fn encode_canonically(request: &CheckRequest) -> Zeroizing<Vec<u8>> {
         [income, requested, payment],
     );
     let bytes = match (variable_rate, &request.reference) {
+        (_, reference) if additions != (&[], [0; 3], CheckOptions::default()) => {
+            wire::encode(&(fields, variable_rate, u32::MAX, reference, additions))
+        }
         (0, None) => wire::encode(&fields),
         (_, None) => wire::encode(&(fields, variable_rate)),
         (_, Some(reference)) => wire::encode(&(fields, variable_rate, reference)),

@@ -115,11 +115,13 @@ impl Leader {
                 application_commitment: Default::default(),
                 consortium_wide: true,
                 missing_contributors: Vec::new(),
+                options_commitment: None,
             }));
             let (borrower, keys) = cipher.encrypt_borrowers(
                 &self.context.topology.borrow(),
                 &header,
                 &[borrower_id],
+                None,
                 rng,
             );
             (row, borrower, keys[0])

@@ -7,11 +7,12 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bulwark_deploy::files;
-use bulwark_messages::document::{DocumentState, FeeState, JobDocument};
+use bulwark_messages::document::{DocumentState, FeeState, JobDocument, VerifyError};
 use bulwark_types::{
     ids::{BankId, JobId},
+    policy::Policy,
     receipt::{Jwks, ReceiptPayload},
     verdict::Verdict,
 };
@@ -56,9 +57,12 @@ pub struct VerifyArguments {
     /// The groups' public keys, from GET /.well-known/jwks.json.
     #[arg(long, value_name = "FILE")]
     jwks: PathBuf,
-    /// The body of POST /v1/checks. Also verifies its borrower, application, contributors and policy.
+    /// The body of POST /v1/checks. Also verifies that the receipt is about that request.
     #[arg(long, value_name = "REQUEST.json")]
     request: Option<PathBuf>,
+    /// The file of the job's policy, which a request with a payoff needs.
+    #[arg(long, value_name = "POLICY.json", requires = "request")]
+    policy: Option<PathBuf>,
     /// A terminal job document, the lines of GET /v1/export, or - for standard input.
     #[arg(value_name = "RESULT.json")]
     result_file: PathBuf,
@@ -162,7 +166,16 @@ fn verify_members(
         return Ok(());
     }
     let payload = match &arguments.request {
-        Some(path) => document.verify_with_request(jwks, &read_input(path)?)?,
+        Some(path) => {
+            let policy_file = arguments.policy.as_deref().map(read_input).transpose()?;
+            let policy = policy_file.map(Policy::new).transpose()?;
+            match document.verify_with_request(jwks, &read_input(path)?, policy.as_ref()) {
+                Err(error @ VerifyError::PolicyRequired(_)) => {
+                    bail!("{error}; pass it with --policy")
+                }
+                result => result?,
+            }
+        }
         None if is_export && document.unreadable => document.verify_without_verdict(jwks)?,
         None => document.verify(jwks)?,
     };

@@ -61,6 +61,7 @@ impl TraceEntry {
             timeout_ms: Some(self.timeout_ms),
             policy: None,
             application: self.application,
+            ..CheckRequest::default()
         }
     }
 

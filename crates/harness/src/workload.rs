@@ -106,6 +106,7 @@ fn draw_application(positions: &BTreeMap<BankId, Position>, rng: &mut impl Rng) 
         requested_amount_cents,
         monthly_payment_cents,
         variable_rate_amount_cents,
+        ..Application::default()
     }
 }
 

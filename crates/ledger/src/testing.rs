@@ -69,6 +69,7 @@ pub fn build_job(
                 application_commitment: Digest(blake3::hash(&(!number).to_le_bytes()).into()),
                 consortium_wide: false,
                 missing_contributors: Vec::new(),
+                options_commitment: None,
             })),
         },
         block_count: JOB_BLOCK_COUNT,

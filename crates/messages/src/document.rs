@@ -2,7 +2,7 @@
 
 mod verification;
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, iter, marker::PhantomData};
 
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -14,7 +14,10 @@ use crate::{
     heartbeat::AgentReport,
     ledger_api::{Directory, JobRecord, JobState},
 };
-pub use bulwark_types::application::{Application, ApplicationError};
+pub use bulwark_types::{
+    application::{Application, ApplicationError},
+    options::{CheckOptions, HoldRequest, Priority},
+};
 use bulwark_types::{
     ids::{BankId, GroupId, JobId, NodeId, ShardId},
     job::{FailureReason, Outcome},
@@ -29,13 +32,17 @@ use bulwark_types::{
 pub const DEFAULT_TIMEOUT_MS: u32 = 3000;
 
 /// The body of `POST /v1/checks`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct CheckRequest {
     /// The borrower, as the contributors' books name it.
     #[cfg_attr(feature = "openapi", schema(min_length = 1, max_length = 128))]
     pub borrower_id: String,
+    /// Further applicants of a joint loan. Their debts count together, and a shared loan counts once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(max_items = 3))]
+    pub co_borrower_ids: Option<Vec<String>>,
     /// The banks that must all answer. Without it every member bank is asked, and a few may be missing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 128))]
@@ -56,29 +63,73 @@ pub struct CheckRequest {
     #[cfg_attr(feature = "openapi", schema(max_length = 128))]
     pub reference: Option<String>,
     /// The loan application.
-    #[serde(deserialize_with = "deserialize_application")]
+    #[serde(deserialize_with = "deserialize_object")]
     pub application: Application,
+    /// Makes every other check count this application. It needs a consortium-wide check.
+    #[serde(
+        default,
+        deserialize_with = "deserialize_optional_object",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub hold: Option<HoldRequest>,
+    /// Which capacity the check may use. The default is `live`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub priority: Option<Priority>,
+    /// Whether the terminal job is posted to the bank's webhook.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(default = true))]
+    pub callback: Option<bool>,
 }
 
-/// Accepts only an object. The derived code would also take an array of amounts, by position.
-fn deserialize_application<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Application, D::Error> {
-    struct ObjectVisitor;
+impl CheckRequest {
+    /// Returns `borrower_id`, followed by `co_borrower_ids`.
+    pub fn list_applicant_ids(&self) -> Vec<String> {
+        let co_borrower_ids = self.co_borrower_ids.iter().flatten();
+        iter::once(&self.borrower_id)
+            .chain(co_borrower_ids)
+            .cloned()
+            .collect()
+    }
 
-    impl<'de> Visitor<'de> for ObjectVisitor {
-        type Value = Application;
+    /// Returns `hold`, `priority` and `callback`, with their defaults.
+    pub fn get_options(&self) -> CheckOptions {
+        CheckOptions {
+            hold: self.hold.clone(),
+            priority: self.priority.unwrap_or_default(),
+            has_callback: self.callback.unwrap_or(true),
+        }
+    }
+}
+
+/// Accepts only an object. The derived code would also take an array of the members, by position.
+fn deserialize_object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    struct ObjectVisitor<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
+        type Value = T;
 
         fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
             formatter.write_str("an object")
         }
 
-        fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Application, A::Error> {
-            Application::deserialize(MapAccessDeserializer::new(map))
+        fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<T, A::Error> {
+            T::deserialize(MapAccessDeserializer::new(map))
         }
     }
 
-    deserializer.deserialize_map(ObjectVisitor)
+    deserializer.deserialize_map(ObjectVisitor(PhantomData))
+}
+
+fn deserialize_optional_object<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<HoldRequest>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(transparent)]
+    struct Object(#[serde(deserialize_with = "deserialize_object")] HoldRequest);
+
+    Ok(Option::deserialize(deserializer)?.map(|Object(hold)| hold))
 }
 
 /// The `state` of a job document.

@@ -17,7 +17,7 @@ use bulwark_mpc::{
 };
 use bulwark_sealing::{
     BorrowerCipher, RowState,
-    testing::{TestCheck, TestCluster, TestMember},
+    testing::{TestCheck, TestCluster, TestMember, build_request},
 };
 use bulwark_types::{
     GROUP_QUORUM, GROUP_SIZE,
@@ -25,7 +25,7 @@ use bulwark_types::{
     ids::{BankId, EpochId, GroupId, JobId, NodeId},
     job::Outcome,
     policy::{Policy, PolicyFile, PolicySet},
-    testing::{BORROWER_ID, build_application},
+    testing::BORROWER_ID,
     time::Timestamp,
     wire,
 };
@@ -100,7 +100,7 @@ impl Benchmark {
         let job_header = lease.build_job_header(0).ok_or("row 0 is malformed")?;
         let ids = [BORROWER_ID.to_owned()];
         let (borrower, keys) = samples.time_step("submitter: encrypt a borrower", 1, || {
-            cipher.encrypt_borrowers(topology, &job_header, &ids, rng)
+            cipher.encrypt_borrowers(topology, &job_header, &ids, None, rng)
         });
         samples.time_step("contributor: decrypt a borrower", row_count, || {
             (0..row_count).try_for_each(|_| {
@@ -118,7 +118,7 @@ impl Benchmark {
         let secret = &cluster.secrets[&NodeId::Agent(BankId(0).into())];
         let (header, applications) = (
             header.select_rows(RowSet(1)),
-            [Some(build_application(&APPLICATION))],
+            [Some(build_request(&APPLICATION))],
         );
         samples.time_step("submitter: seal a lone application", 1, || {
             sealer.seal_applications(topology, &header, table_id, &applications, secret, rng)

@@ -20,7 +20,7 @@ use bulwark_mpc::{
     field::{ELEMENT_LENGTH, Fp},
     shamir::Polynomial,
 };
-use bulwark_programs::loan::{APPLICATION_AMOUNT_COUNT, APPLICATION_PROOF_COUNT};
+use bulwark_programs::loan::{LOAN_AMOUNT_COUNT, LOAN_PROOF_COUNT};
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
@@ -36,7 +36,7 @@ use bulwark_types::{
     verdict::Mask,
 };
 
-const AMOUNT_SHARES_LENGTH: usize = SaltedShares::<APPLICATION_AMOUNT_COUNT>::ENCODED_LENGTH;
+const AMOUNT_SHARES_LENGTH: usize = SaltedShares::<LOAN_AMOUNT_COUNT>::ENCODED_LENGTH;
 const MASK_SHARE_LENGTH: usize = SaltedShares::<1>::ENCODED_LENGTH;
 pub(crate) const BLINDING_OFFSET: usize = locate_mask_share(MAX_ATTEMPT_COUNT);
 const CIPHERTEXT_LENGTH: usize =
@@ -54,7 +54,7 @@ fn get_length(candidate_count: usize) -> usize {
 /// What one candidate gets of an application.
 pub(crate) struct CandidateShares<'a> {
     pub(crate) member_keys: &'a [ShareKeys],
-    pub(crate) amounts: SaltedSharing<APPLICATION_AMOUNT_COUNT>,
+    pub(crate) amounts: SaltedSharing<LOAN_AMOUNT_COUNT>,
     pub(crate) masks: [Mask; MAX_ATTEMPT_COUNT],
 }
 
@@ -116,7 +116,7 @@ pub(crate) struct ApplicationView<'a> {
     /// The preamble and the sections, which determine every share.
     pub(crate) prefix: &'a [u8],
     pub(crate) proof: &'a [u8],
-    pub(crate) range_proofs: [&'a [u8]; APPLICATION_PROOF_COUNT],
+    pub(crate) range_proofs: [&'a [u8]; LOAN_PROOF_COUNT],
     /// What `mac` covers: everything except the MACs.
     pub(crate) body: &'a [u8],
     pub(crate) mac: &'a [u8],
@@ -169,7 +169,7 @@ impl<'a> ApplicationView<'a> {
         &self,
         plaintext: &[u8; CIPHERTEXT_LENGTH],
         binding: &Binding,
-    ) -> Option<Zeroizing<[Fp; APPLICATION_AMOUNT_COUNT]>> {
+    ) -> Option<Zeroizing<[Fp; LOAN_AMOUNT_COUNT]>> {
         let digest = read_digests(self.section, 0)[self.member];
         let shares = Zeroizing::new(SaltedShares::decode(plaintext, digest)?.shares);
         let blinding = Zeroizing::new(read_elements(&plaintext[BLINDING_OFFSET..]));

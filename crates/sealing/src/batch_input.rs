@@ -5,8 +5,8 @@
 //! | [Prefix](super::seed_prefix) | 25, or 365 with records | All that determines the seeds |
 //! | Degree proof | 46, only with records | Shows each member that its seeds are those of the others |
 //! | Refused rows | 8 | The rows in which the input must not count |
-//! | [Sections](super::row_application) | 822 for each application | The shares to which the receipt commits |
-//! | Digits | 282 for each entry | A position is one entry of the range proof, and an application two |
+//! | [Sections](super::row_application) | 974 for each application | The shares to which the receipt commits |
+//! | Digits | 282 for each entry | A position is one entry of the range proof, and an application three |
 //! | Coefficients | 122 | The rest of the range proof |
 //! | MACs | 60 | For each member, a MAC of the binding and of all the above |
 //!

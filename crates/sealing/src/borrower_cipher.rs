@@ -89,7 +89,7 @@ impl BorrowerCipher {
     }
 
     /// Encrypts the `borrower_ids` of the bank's job `header`, and wraps the key for each asked bank, in
-    /// ascending order. A bank that `topology` lacks gets [`WrappedKey::ABSENT`].
+    /// ascending order. `hold_id` only selects the salt. A bank that `topology` lacks gets [`WrappedKey::ABSENT`].
     ///
     /// # Panics
     /// If `header` has no subject, or the joined IDs are too long for [`EncryptedBorrower::MAX_LENGTH`].
@@ -98,13 +98,15 @@ impl BorrowerCipher {
         topology: &Topology,
         header: &JobHeader,
         borrower_ids: &[String],
+        hold_id: Option<&str>,
         rng: &mut impl CryptoRng,
     ) -> (EncryptedBorrower, Vec<WrappedKey>) {
-        let salt = self
-            .secret
-            .derive_request_key(header)
-            .derive_borrower_salt();
-        let mut buffer = build_plaintext(&salt.0, borrower_ids, PADDING_STEP);
+        let salt = self.secret.derive_request_key(header).derive_salt(hold_id);
+        let mut buffer = build_plaintext(
+            &salt.0,
+            borrower_ids.iter().map(String::as_str),
+            PADDING_STEP,
+        );
         let row_key = Zeroizing::new(rng.random());
         let keystream = derive_keystream(&row_key, buffer.len());
         apply_xor(&mut buffer, &keystream);

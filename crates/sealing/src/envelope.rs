@@ -5,7 +5,6 @@ use bulwark_types::{
     book::BookClaim,
     ids::{Digest, compute_joined_sha256},
     job::JobHeader,
-    wire,
 };
 
 const ENVELOPE_VERSION: u8 = 4;
@@ -31,7 +30,7 @@ pub(crate) struct Binding(pub(crate) [u8; 32]);
 
 impl Binding {
     pub(crate) fn for_application(header: &JobHeader) -> Self {
-        let fields = wire::encode(header);
+        let fields = header.encode_as_released();
         Self(blake3::derive_key(
             "bulwark v4 application binding",
             &fields,
@@ -49,7 +48,7 @@ impl Binding {
 
     /// No range proof of an application can pass as the submitter's position.
     pub(crate) fn for_range_proof(header: &JobHeader) -> Self {
-        let fields = wire::encode(header);
+        let fields = header.encode_as_released();
         Self(blake3::derive_key(
             "bulwark v4 range proof binding",
             &fields,
@@ -58,7 +57,7 @@ impl Binding {
 
     /// A position is sealed before the missing contributors are known.
     pub(crate) fn for_position(header: &JobHeader) -> Self {
-        let fields = wire::encode(&header.get_requested_header());
+        let fields = header.get_requested_header().encode_as_released();
         Self(blake3::derive_key("bulwark v4 position binding", &fields))
     }
 

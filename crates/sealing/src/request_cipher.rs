@@ -1,6 +1,6 @@
 //! An agent keeps no state of a check, so the ledger stores its request, which only the submitter's bank can read.
 //!
-//! The bytes are a version, a random nonce, and the amounts and padded IDs under AES-256-GCM. The key is the
+//! The bytes are a version, a random nonce, and the amounts, options and padded IDs under AES-256-GCM. The key is the
 //! job's own, from the version of the root secret that the tag of its request digest names. The row's
 //! fields are associated data, so a row that the bank has not submitted gets no application.
 
@@ -13,21 +13,38 @@ use bulwark_types::{
     ids::Digest,
     job::JobHeader,
     keys::{JobSecret, RootSecret},
+    options::CheckOptions,
 };
 use rand::{CryptoRng, Rng};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::row_plaintext::{DecryptError, RowFields, build_plaintext, split_ids, strip_padding};
+use super::row_plaintext::{
+    DecryptError, RowFields, build_plaintext, count_list_bytes, split_ids, strip_padding,
+};
 
 const REQUEST_VERSION: u8 = 1;
 
 /// What a submitter needs to seal a check again.
 #[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
 pub struct RequestSecrets {
-    /// As they were submitted.
+    /// The borrower and then its co-borrowers, as they were submitted.
     pub borrower_ids: Vec<String>,
     /// The amounts.
     pub application: Application,
+    /// The hold, the priority and the callback.
+    pub options: CheckOptions,
+}
+
+impl RequestSecrets {
+    /// A hold's ID shares the padded list, since the ledger logs every byte of every request.
+    fn list_ids(&self) -> impl Iterator<Item = &str> + Clone {
+        (self.borrower_ids.iter().map(String::as_str)).chain(self.options.get_hold_id())
+    }
+
+    /// Returns whether the joined IDs of the applicants and the hold fit [`MAX_BORROWER_LIST_BYTES`].
+    pub fn has_valid_length(&self) -> bool {
+        count_list_bytes(self.list_ids()) <= MAX_BORROWER_LIST_BYTES
+    }
 }
 
 fn build_cipher(secret: &JobSecret) -> LessSafeKey {
@@ -38,7 +55,7 @@ fn build_cipher(secret: &JobSecret) -> LessSafeKey {
 /// Encrypts the `request` of the bank's job `header`, in [`EncryptedRequest::LENGTH`] bytes.
 ///
 /// # Panics
-/// If `header` has no subject, or the joined IDs exceed [`MAX_BORROWER_LIST_BYTES`].
+/// If `header` has no subject, or [`RequestSecrets::has_valid_length`] is false.
 pub fn encrypt_request(
     secret: &RootSecret,
     header: &JobHeader,
@@ -47,11 +64,9 @@ pub fn encrypt_request(
 ) -> EncryptedRequest {
     let fields = RowFields::from_job(header).expect("a new job has a subject");
     let amounts = Zeroizing::new(request.application.list_amounts().map(u64::to_le_bytes));
-    let mut buffer = build_plaintext(
-        amounts.as_flattened(),
-        &request.borrower_ids,
-        MAX_BORROWER_LIST_BYTES,
-    );
+    let options = request.options.encode_fixed_part();
+    let prefix = Zeroizing::new([amounts.as_flattened(), &options].concat());
+    let mut buffer = build_plaintext(&prefix, request.list_ids(), MAX_BORROWER_LIST_BYTES);
     let nonce: [u8; NONCE_LEN] = rng.random();
     let tag = build_cipher(&secret.get_job_secret(header))
         .seal_in_place_separate_tag(
@@ -115,15 +130,13 @@ fn open_request(
     let plaintext = build_cipher(secret)
         .open_in_place(nonce, fields, &mut buffer)
         .ok()?;
-    let (amounts, padded_list) = plaintext.split_at(APPLICATION_AMOUNT_COUNT * size_of::<u64>());
+    let (amounts, rest) = plaintext.split_at(APPLICATION_AMOUNT_COUNT * size_of::<u64>());
+    let (&options, padded_list) = rest.split_first_chunk()?;
     let read_amount = |index: usize| u64::from_le_bytes(amounts.as_chunks().0[index]);
+    let mut ids = split_ids(strip_padding(padded_list)).ok()?;
     Some(RequestSecrets {
-        borrower_ids: std::mem::take(&mut *split_ids(strip_padding(padded_list)).ok()?),
-        application: Application {
-            monthly_income_cents: read_amount(0),
-            requested_amount_cents: read_amount(1),
-            monthly_payment_cents: read_amount(2),
-            variable_rate_amount_cents: read_amount(3),
-        },
+        options: CheckOptions::decode(options, || ids.pop())?,
+        borrower_ids: std::mem::take(&mut *ids),
+        application: Application::from_amounts(std::array::from_fn(read_amount)),
     })
 }

@@ -3,9 +3,12 @@
 //! | Field | Bytes | Content |
 //! |---|---|---|
 //! | Nonce | 16 | The [`VerdictNonce`], which also separates the pads of the input's rows |
+//! | Options | 32 | The receipt's `options_commitment` |
 //! | Digests | 320 | Each member's digest of its shares of the amounts, then of the mask |
-//! | Ciphertexts | 440 | For each member, those salted shares and two blinding shares, XOR its pad |
+//! | Ciphertexts | 560 | For each member, those salted shares and two blinding shares, XOR its pad |
 //! | Degree proof | 46 | Of the amounts and the mask |
+//!
+//! A section has one length with and without a payoff.
 //!
 //! Invariant: all members that accept a section have shares of the same amounts and the same mask.
 
@@ -34,12 +37,16 @@ const MASK_OFFSET: usize = SaltedShares::<APPLICATION_AMOUNT_COUNT>::ENCODED_LEN
 const BLINDING_OFFSET: usize = MASK_OFFSET + SaltedShares::<1>::ENCODED_LENGTH;
 const CIPHERTEXT_LENGTH: usize = BLINDING_OFFSET + BLINDING_COUNT * ELEMENT_LENGTH;
 const DIGESTS_LENGTH: usize = 2 * GROUP_SIZE * size_of::<Digest>();
-pub(crate) const SECTION_LENGTH: usize =
-    size_of::<VerdictNonce>() + DIGESTS_LENGTH + GROUP_SIZE * CIPHERTEXT_LENGTH + PROOF_LENGTH;
+pub(crate) const SECTION_LENGTH: usize = size_of::<VerdictNonce>()
+    + size_of::<Digest>()
+    + DIGESTS_LENGTH
+    + GROUP_SIZE * CIPHERTEXT_LENGTH
+    + PROOF_LENGTH;
 
 /// All members' shares of one row.
 pub(crate) struct RowSharing<'a> {
     pub(crate) verdict_nonce: VerdictNonce,
+    pub(crate) options_commitment: Digest,
     pub(crate) amounts: &'a SaltedSharing<APPLICATION_AMOUNT_COUNT>,
     pub(crate) mask: &'a SaltedSharing<1>,
 }
@@ -73,6 +80,7 @@ pub(crate) fn append_section(
 ) -> ApplicationFacts {
     let &RowSharing {
         verdict_nonce,
+        options_commitment,
         amounts,
         mask,
     } = sharing;
@@ -80,6 +88,7 @@ pub(crate) fn append_section(
     let amount_digests = amounts.each_ref().map(SaltedShares::compute_digest);
     let mask_digests = mask.each_ref().map(SaltedShares::compute_digest);
     input.extend_from_slice(&verdict_nonce.0);
+    input.extend_from_slice(&options_commitment.0);
     for digest in amount_digests.iter().chain(&mask_digests) {
         input.extend_from_slice(&digest.0);
     }
@@ -102,6 +111,7 @@ pub(crate) fn append_section(
     input.extend_from_slice(&degree_proof::encode_proof(&proof));
     ApplicationFacts {
         commitment: combine_digests(amount_digests),
+        options_commitment,
         verdict_nonce,
     }
 }
@@ -116,6 +126,7 @@ pub(crate) fn read_section(
     let binding = Binding(context.0);
     let (body, proof) = section.split_last_chunk()?;
     let (nonce, rest) = body.split_first_chunk()?;
+    let (options_commitment, rest) = rest.split_first_chunk()?;
     let (digests, ciphertexts) = rest.split_at(DIGESTS_LENGTH);
     let [amount_digests, mask_digests]: [[Digest; GROUP_SIZE]; 2] = array::from_fn(|sharing| {
         array::from_fn(|member| Digest(digests.as_chunks().0[sharing * GROUP_SIZE + member]))
@@ -137,6 +148,7 @@ pub(crate) fn read_section(
     is_consistent.then(|| ApplicationShares {
         facts: ApplicationFacts {
             commitment: combine_digests(amount_digests),
+            options_commitment: Digest(*options_commitment),
             verdict_nonce: VerdictNonce(*nonce),
         },
         amounts: amounts.shares.into(),

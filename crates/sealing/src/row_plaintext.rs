@@ -4,12 +4,12 @@ use bulwark_types::{
     batch::{BatchHeader, BatchRow, MAX_BORROWER_LIST_BYTES},
     ids::{BankId, Digest, JobId},
     job::JobHeader,
+    subject::ID_SEPARATOR_BYTE,
     time::Timestamp,
 };
 use zeroize::Zeroizing;
 
-/// Neither byte occurs in UTF-8 text.
-const SEPARATOR_BYTE: u8 = 0xff;
+/// Like [`ID_SEPARATOR_BYTE`], it occurs in no UTF-8 text.
 const PADDING_BYTE: u8 = 0xfe;
 
 /// Why an agent cannot read a row's borrower or request.
@@ -78,26 +78,31 @@ impl<'a> RowFields<'a> {
     }
 }
 
-/// Returns `prefix`, followed by `borrower_ids` joined and padded to a multiple of `padding_step` bytes.
+/// Returns the bytes of `ids`, with one between each two.
+pub(crate) fn count_list_bytes<'a>(ids: impl Iterator<Item = &'a str>) -> usize {
+    (ids.map(|id| id.len() + 1).sum::<usize>()).saturating_sub(1)
+}
+
+/// Returns `prefix`, followed by `ids` joined and padded to a multiple of `padding_step` bytes.
 ///
 /// # Panics
 /// If the joined IDs exceed [`MAX_BORROWER_LIST_BYTES`].
-pub(crate) fn build_plaintext(
+pub(crate) fn build_plaintext<'a>(
     prefix: &[u8],
-    borrower_ids: &[String],
+    ids: impl Iterator<Item = &'a str> + Clone,
     padding_step: usize,
 ) -> Vec<u8> {
-    let list_length = (borrower_ids.iter().map(|id| id.len() + 1).sum::<usize>()).saturating_sub(1);
+    let list_length = count_list_bytes(ids.clone());
     assert!(
         list_length <= MAX_BORROWER_LIST_BYTES,
-        "borrower_ids exceed {MAX_BORROWER_LIST_BYTES} bytes"
+        "ids exceed {MAX_BORROWER_LIST_BYTES} bytes"
     );
     let length = prefix.len() + list_length.max(1).next_multiple_of(padding_step);
     // The capacity is exact, so no reallocation leaves a copy behind.
     let mut plaintext = Vec::with_capacity(length);
     plaintext.extend_from_slice(prefix);
-    for (index, id) in borrower_ids.iter().enumerate() {
-        plaintext.extend((index > 0).then_some(SEPARATOR_BYTE));
+    for (index, id) in ids.enumerate() {
+        plaintext.extend((index > 0).then_some(ID_SEPARATOR_BYTE));
         plaintext.extend_from_slice(id.as_bytes());
     }
     plaintext.resize(length, PADDING_BYTE);
@@ -113,7 +118,7 @@ pub(crate) fn strip_padding(padded_list: &[u8]) -> &[u8] {
 /// Splits the result of [`strip_padding`]. Each ID must be UTF-8, and not empty.
 pub(crate) fn split_ids(list: &[u8]) -> Result<Zeroizing<Vec<String>>, DecryptError> {
     let mut ids = Zeroizing::new(Vec::with_capacity(1));
-    for bytes in list.split(|&byte| byte == SEPARATOR_BYTE) {
+    for bytes in list.split(|&byte| byte == ID_SEPARATOR_BYTE) {
         let id = str::from_utf8(bytes).ok().filter(|id| !id.is_empty());
         ids.push(id.ok_or(DecryptError::Invalid)?.to_owned());
     }

@@ -130,13 +130,14 @@ impl Sealer {
         let verdict_key = secret.derive_verdict_key(header);
         let table_ids = self.prepare_keys(topology, header, get_table_id)?;
         let binding = Binding::for_range_proof(header);
-        let range_proofs = loan::list_proven_values(application.list_amounts()).map(|values| {
+        let [first, second, _] = loan::list_proven_values(application.list_amounts());
+        let range_proofs = [first, second].map(|values| {
             self.seal_sections(&table_ids, &binding, values, rng, &|_, seed| seed)
                 .0
         });
         let candidates = Vec::from_iter(header.candidates.iter().map(|&group| CandidateShares {
             member_keys: &self.groups[&group].share_keys,
-            amounts: request_key.share_application(application, group),
+            amounts: request_key.share_amounts(application, group),
             masks: array::from_fn(|attempt| verdict_key.derive_mask(group, attempt as u8)),
         }));
         Ok(encode_application(

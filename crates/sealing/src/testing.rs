@@ -9,7 +9,11 @@ use std::collections::BTreeMap;
 
 use rand::CryptoRng;
 
-pub use self::{batch::TestCheck, dishonest::SectionChange, group::TestMember};
+pub use self::{
+    batch::{TestCheck, build_request},
+    dishonest::SectionChange,
+    group::TestMember,
+};
 use crate::{SealError, Sealer, SeedExchange, VALUE_COUNT};
 use bulwark_types::{
     GROUP_SIZE,

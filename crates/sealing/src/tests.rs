@@ -12,7 +12,7 @@ use bulwark_mpc::{
     range_proof,
     shamir::{Polynomial, reconstruct},
 };
-use bulwark_programs::loan::{APPLICATION_AMOUNT_COUNT, VERDICT_MASK_INDEX};
+use bulwark_programs::loan::{LOAN_AMOUNT_COUNT, VERDICT_MASK_INDEX};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -166,7 +166,7 @@ fn application_share_other_than_its_digest_is_invalid() {
         let keys = fixture.get_share_keys(0, BankId(0));
         let mut plaintext = view.decrypt_shares(keys, &binding).unwrap();
         plaintext[offset] ^= change;
-        let shares: [Fp; APPLICATION_AMOUNT_COUNT] = read_elements(&plaintext[16..]);
+        let shares: [Fp; LOAN_AMOUNT_COUNT] = read_elements(&plaintext[16..]);
         let blinding = [read_elements(&plaintext[BLINDING_OFFSET..]); GROUP_SIZE];
         let context = binding.compute_digest(&envelope[..view.prefix.len()]);
         let mut proof = Vec::new();
@@ -214,9 +214,9 @@ fn no_two_quorums_accept_different_applications() {
     }));
     (job.header.contributors, job.contributions) = Default::default();
     for wrong_member in 0..GROUP_SIZE {
-        for index in 0..APPLICATION_AMOUNT_COUNT {
+        for index in 0..LOAN_AMOUNT_COUNT {
             let request_key = secret.derive_request_key(&job.header);
-            let mut amounts = request_key.share_application(&build_application(&[5; 4]), GROUP);
+            let mut amounts = request_key.share_amounts(&build_application(&[5; 4]), GROUP);
             amounts[wrong_member].shares[index] += Fp::ONE;
             job.header.subject.as_mut().unwrap().application_commitment =
                 combine_digests(amounts.iter().map(SaltedShares::compute_digest));

@@ -266,12 +266,12 @@ fn request_without_contributors_verifies_only_a_consortium_wide_receipt() {
     };
     let mismatch = Some(VerifyError::RequestMismatch("contributors"));
     let document = job.sign_value(7).unwrap();
-    let result = document.verify_with_request(&job.jwks, &consortium_request);
+    let result = document.verify_with_request(&job.jwks, &consortium_request, None);
     assert_eq!(result.err(), mismatch);
     job.header.subject.as_mut().unwrap().consortium_wide = true;
     job.header.set_missing_contributors(vec![BankId(1)]);
     let document = job.sign_value(15).unwrap();
-    let verify = |request| document.verify_with_request(&job.jwks, request).err();
+    let verify = |request| document.verify_with_request(&job.jwks, request, None).err();
     assert_eq!(verify(&consortium_request), None);
     assert_eq!(verify(&named_request), mismatch);
 }
@@ -449,6 +449,7 @@ fn build_request() -> CheckRequest {
         timeout_ms: None,
         policy: None,
         application: build_application(&APPLICATION),
+        ..CheckRequest::default()
     }
 }
 
@@ -558,13 +559,13 @@ fn success_and_failure_verify_only_with_their_own_request() {
     let failure = Outcome::Failed(FailureReason::InputOutOfRange);
     for document in [job.sign_value(7), job.sign_outcome(failure)].map(Result::unwrap) {
         document
-            .verify_with_request(&job.jwks, &build_request())
+            .verify_with_request(&job.jwks, &build_request(), None)
             .unwrap();
         for (edit, member) in cases {
             let mut request = build_request();
             edit(&mut request);
             let error = document
-                .verify_with_request(&job.jwks, &request)
+                .verify_with_request(&job.jwks, &request, None)
                 .unwrap_err();
             assert!(
                 error
@@ -606,7 +607,7 @@ fn receipt_without_a_subject_proves_no_policy_and_no_request() {
     let mut document = job.sign_value(7).unwrap();
     assert_eq!(document.verify(&job.jwks).unwrap().binding, None);
     assert_eq!(
-        document.verify_with_request(&job.jwks, &build_request()),
+        document.verify_with_request(&job.jwks, &build_request(), None),
         Err(VerifyError::Unbound)
     );
     document.policy = Some(policy);

@@ -16,7 +16,6 @@ use bulwark_sealing::{
 };
 use bulwark_types::{
     MAX_ATTEMPT_COUNT,
-    application::Application,
     batch::{BatchHeader, BatchRow, EncryptedRequest},
     ids::{BankId, ShardId},
     job::JobHeader,
@@ -24,7 +23,6 @@ use bulwark_types::{
     topology::Topology,
 };
 use rand::CryptoRng;
-use zeroize::Zeroizing;
 
 pub use self::new_check::NewCheck;
 
@@ -35,21 +33,21 @@ pub struct Submitter {
     sealer: KeyCache<Sealer>,
 }
 
-/// Returns the application of `row`, if the bank of `secret` has submitted that row to the shard of `header`.
-fn decrypt_application(
+/// Returns the request of `row`, if the bank of `secret` has submitted that row to the shard of `header`.
+fn decrypt_own_request(
     topology: &Topology,
     secret: &RootSecret,
     header: &BatchHeader,
     row: &BatchRow,
     request: Option<&EncryptedRequest>,
-) -> Result<Application, Refusal> {
+) -> Result<RequestSecrets, Refusal> {
     let cause = match request {
         None => "the job has no encrypted request",
         _ if topology.get_job_shard(row.job_id) != header.id.shard => {
             "the job belongs to another shard than the batch"
         }
         _ if usize::from(row.attempt) >= MAX_ATTEMPT_COUNT => "the job has too many attempts",
-        Some(request) => return Ok(decrypt_row_request(secret, header, row, request)?.application),
+        Some(request) => return Ok(decrypt_row_request(secret, header, row, request)?),
     };
     Err(Refusal::InvalidRequest(cause))
 }
@@ -85,15 +83,11 @@ impl Submitter {
         rng: &mut impl CryptoRng,
     ) -> CheckSubmission {
         let header = check.build_header(self.bank, secret);
-        let request = RequestSecrets {
-            borrower_ids: vec![check.borrower_id.to_owned()],
-            application: *check.application,
-        };
         CheckSubmission {
             timeout_ms: check.timeout_ms,
             route_revision: check.route_revision,
-            borrower: self.build_envelope(topology, secret, &header, &request, rng),
-            request: encrypt_request(secret, &header, &request, rng),
+            borrower: self.build_envelope(topology, secret, &header, check.request, rng),
+            request: encrypt_request(secret, &header, check.request, rng),
             header,
         }
     }
@@ -108,7 +102,13 @@ impl Submitter {
     ) -> BorrowerEnvelope {
         let (borrower, wrapped_keys) = (self.cipher)
             .lock_keys(secret, || BorrowerCipher::new(self.bank, secret))
-            .encrypt_borrowers(topology, header, &request.borrower_ids, rng);
+            .encrypt_borrowers(
+                topology,
+                header,
+                &request.borrower_ids,
+                request.options.get_hold_id(),
+                rng,
+            );
         BorrowerEnvelope {
             borrower,
             wrapped_keys,
@@ -159,12 +159,12 @@ impl Submitter {
         let readers = host.find_group_readers(header).await?;
         host.wait_for_verified_secret(header.id.shard).await?;
         let (topology, secret) = (host.get_topology(), host.get_secret());
-        let mut applications = Zeroizing::new(vec![None; header.rows.len()]);
+        let mut requests = vec![None; header.rows.len()];
         let mut refusals = Vec::new();
         for (index, row) in header.rows.iter().enumerate() {
-            match decrypt_application(&topology, &secret, header, row, request.requests.get(index))
+            match decrypt_own_request(&topology, &secret, header, row, request.requests.get(index))
             {
-                Ok(application) => applications[index] = Some(application),
+                Ok(request) => requests[index] = Some(request),
                 Err(refusal) => refusals.push((index, refusal)),
             }
         }
@@ -177,7 +177,7 @@ impl Submitter {
                 &topology,
                 header,
                 readers.table_id,
-                &applications,
+                &requests,
                 &secret,
                 &mut host.create_rng(),
             )?;

@@ -1,7 +1,7 @@
 //! The header under which a valid request is submitted.
 
+use bulwark_sealing::RequestSecrets;
 use bulwark_types::{
-    application::Application,
     ids::{BankId, Digest, JobId},
     job::{DOCUMENT_REVISION, JobHeader},
     keys::RootSecret,
@@ -28,16 +28,14 @@ pub struct NewCheck<'a> {
     pub asked_banks: Vec<BankId>,
     /// Whether the request names no contributors.
     pub is_consortium_wide: bool,
-    /// As it was submitted.
-    pub borrower_id: &'a str,
-    /// The amounts.
-    pub application: &'a Application,
+    /// The applicants, the amounts and the options.
+    pub request: &'a RequestSecrets,
     /// The desk's own text.
     pub reference: Option<&'a str>,
 }
 
 impl NewCheck<'_> {
-    /// Returns a header without what a lease adds: the group and the commitment to the application.
+    /// Returns a header without what a lease adds: the group and the commitments to the application and the options.
     pub fn build_header(&self, submitter: BankId, secret: &RootSecret) -> JobHeader {
         let mut header = JobHeader {
             job_id: self.submission_id,
@@ -52,13 +50,16 @@ impl NewCheck<'_> {
             reference: None,
         };
         header.assign_unique_id();
-        let salt = secret.derive_request_key(&header).derive_borrower_salt();
+        let salt = secret
+            .derive_request_key(&header)
+            .derive_salt(self.request.options.get_hold_id());
         header.subject = Some(Box::new(JobSubject {
             policy: self.policy.get_id(),
-            borrower_commitment: salt.commit_to_borrower(self.borrower_id),
+            borrower_commitment: salt.commit_to_applicants(&self.request.borrower_ids),
             application_commitment: Digest::default(),
             consortium_wide: self.is_consortium_wide,
             missing_contributors: Vec::new(),
+            options_commitment: None,
         }));
         header.reference = (self.reference).map(|text| secret.seal_reference(&header, text).into());
         header

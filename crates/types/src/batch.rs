@@ -9,6 +9,7 @@ mod input;
 mod lease;
 mod row_set;
 
+use bulwark_programs::loan::APPLICATION_AMOUNT_COUNT;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +21,9 @@ pub use self::{
     },
     row_set::{MAX_ROW_COUNT, RowSet},
 };
+use crate::options::FIXED_OPTIONS_LENGTH;
 
-/// Most bytes of a check's borrower IDs, with one between each two.
+/// Most bytes of a check's borrower IDs and its hold's ID, with one between each two.
 pub const MAX_BORROWER_LIST_BYTES: usize = 4 * crate::borrower_id::MAX_BORROWER_ID_LENGTH;
 
 /// A check's borrower IDs and salt, padded, under a key of its own. It is never stored.
@@ -56,6 +58,7 @@ impl WrappedKey {
 }
 
 impl EncryptedRequest {
-    /// The length of every request: a version, a nonce, four amounts, the padded IDs and a tag.
-    pub const LENGTH: usize = 1 + 12 + 32 + MAX_BORROWER_LIST_BYTES + 16;
+    /// The length of every request: a version, a nonce, the amounts, the options, the padded IDs and a tag.
+    pub const LENGTH: usize =
+        1 + 12 + 8 * APPLICATION_AMOUNT_COUNT + FIXED_OPTIONS_LENGTH + MAX_BORROWER_LIST_BYTES + 16;
 }

@@ -108,6 +108,21 @@ impl JobHeader {
         header
     }
 
+    /// Returns the wire encoding of 1ae7cd0, to which the inputs of a job outside a batch are bound.
+    pub fn encode_as_released(&self) -> Bytes {
+        let subject = self.subject.as_deref().map(|subject| {
+            let commitments = (subject.borrower_commitment, subject.application_commitment);
+            let scope = (subject.consortium_wide, &subject.missing_contributors);
+            (&subject.policy, commitments, scope)
+        });
+        wire::encode(&(
+            (self.job_id, self.submitter, self.request_digest),
+            (self.policy_digest, self.deadline),
+            (&self.contributors, &self.candidates),
+            (subject, self.document_revision, &self.reference),
+        ))
+    }
+
     /// Iterates over the banks that seal an input: the submitter, then each contributor.
     pub fn list_banks(&self) -> impl Iterator<Item = BankId> {
         std::iter::once(self.submitter).chain(self.contributors.iter().copied())
@@ -184,12 +199,8 @@ impl JobManifest {
             book_claims,
         } = self;
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&wire::encode(&(
-            header,
-            block_count,
-            input_lengths,
-            content_digest,
-        )));
+        hasher.update(&header.encode_as_released());
+        hasher.update(&wire::encode(&(block_count, input_lengths, content_digest)));
         // The jobs of earlier releases have no claims, and keep their digests.
         if book_claims.iter().any(Option::is_some) {
             hasher.update(&wire::encode(book_claims));

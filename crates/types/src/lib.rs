@@ -1,6 +1,7 @@
 //! The vocabulary that Bulwark's processes share: identifiers, topology, keys, jobs, policies
 //! and receipts. Nothing here opens a socket or reads a clock.
 
+pub mod applicants;
 pub mod application;
 pub mod batch;
 pub mod book;
@@ -10,6 +11,7 @@ pub mod config;
 pub mod ids;
 pub mod job;
 pub mod keys;
+pub mod options;
 pub mod outage;
 pub mod policy;
 pub mod receipt;

@@ -118,6 +118,16 @@ impl Policy {
         })
     }
 
+    /// Returns the content of the policy's file.
+    pub fn build_file(&self) -> PolicyFile {
+        PolicyFile {
+            format_version: POLICY_FORMAT_VERSION,
+            name: self.name.clone(),
+            version: self.version,
+            rules: self.rules.clone(),
+        }
+    }
+
     /// Returns the name and the version.
     pub fn get_id(&self) -> PolicyId {
         PolicyId {

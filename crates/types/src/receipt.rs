@@ -7,7 +7,7 @@ use crate::{
     ids::{BankId, Digest, GroupId, JobId, PublicKey},
     job::{FailureReason, JobHeader, Outcome, SignedResult},
     keys::is_valid_signature,
-    subject::JobSubject,
+    subject::{JobSubject, PolicyId},
     time::Timestamp,
 };
 
@@ -15,7 +15,9 @@ use crate::{
 /// changes its meaning.
 pub const RECEIPT_VERSION: u32 = 1;
 /// Revision of a payload with a subject. A revision only adds members, which older verifiers ignore.
-pub const RECEIPT_REVISION: u32 = 2;
+const SUBJECT_REVISION: u32 = 2;
+/// Revision of a payload with `options_commitment`.
+pub const RECEIPT_REVISION: u32 = 3;
 
 const ALGORITHM: &str = "EdDSA";
 const KEY_ID_PREFIX: &str = "group-";
@@ -47,7 +49,7 @@ pub struct ReceiptPayload {
     pub group: GroupId,
     /// Selects the verdict mask.
     pub attempt: u8,
-    /// The members that [`RECEIPT_REVISION`] adds. The receipts of release 0.1 have none of them.
+    /// The members from revision 2 on. The receipts of release 0.1 have none of them.
     #[serde(flatten)]
     pub binding: Option<ReceiptBinding>,
     /// The `state` member and the members that depend on it.
@@ -58,13 +60,26 @@ pub struct ReceiptPayload {
 /// The members that tie a receipt to one loan.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptBinding {
-    /// At least [`RECEIPT_REVISION`].
+    /// At least 2.
     pub revision: u32,
     /// The groups whose shares `application_commitment` covers, in its order.
     pub candidates: Vec<GroupId>,
     /// The policy, the commitments and the missing contributors.
-    #[serde(flatten)]
+    #[serde(flatten, with = "SubjectMembers")]
     pub subject: JobSubject,
+}
+
+/// The JSON of a subject, which omits what its revision lacks. The wire format can omit nothing.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "JobSubject")]
+struct SubjectMembers {
+    policy: PolicyId,
+    borrower_commitment: Digest,
+    application_commitment: Digest,
+    consortium_wide: bool,
+    missing_contributors: Vec<BankId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    options_commitment: Option<Digest>,
 }
 
 /// The result in a receipt.
@@ -200,7 +215,9 @@ pub fn build_signing_input(
             .as_deref()
             .cloned()
             .map(|subject| ReceiptBinding {
-                revision: RECEIPT_REVISION,
+                revision: subject
+                    .options_commitment
+                    .map_or(SUBJECT_REVISION, |_| RECEIPT_REVISION),
                 candidates: header.candidates.clone(),
                 subject,
             }),

@@ -5,6 +5,7 @@
 
 use aws_lc_rs::hmac;
 use bulwark_mpc::{field::Fp, shamir};
+use bulwark_programs::loan::LOAN_AMOUNT_COUNT;
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::{GROUP_SIZE, ids::Digest, ids::compute_sha256};
@@ -78,10 +79,16 @@ impl<const N: usize> SaltedShares<N> {
             .filter(|decoded| decoded.compute_digest() == expected_digest)
     }
 
-    /// Returns the SHA-256 of the salt and the shares.
+    /// Returns the SHA-256 of the salt and the shares, without those of a payoff if all three are zero.
+    ///
+    /// So an application without a payoff has the digests of revision 2. Three members with such a digest
+    /// prove that there is none, since a polynomial of degree 2 with three roots is zero.
     pub fn compute_digest(&self) -> Digest {
         let mut bytes = Zeroizing::new(Vec::with_capacity(Self::ENCODED_LENGTH));
         self.append_to(&mut bytes);
+        if (self.shares.iter().skip(LOAN_AMOUNT_COUNT)).all(|&share| share == Fp::ZERO) {
+            bytes.truncate(SaltedShares::<LOAN_AMOUNT_COUNT>::ENCODED_LENGTH);
+        }
         compute_sha256(&bytes)
     }
 }

@@ -4,20 +4,25 @@ use std::fmt;
 
 use aws_lc_rs::hmac;
 use bulwark_mpc::field::Fp;
-use bulwark_programs::loan::APPLICATION_AMOUNT_COUNT;
+use bulwark_programs::loan::{APPLICATION_AMOUNT_COUNT, LOAN_AMOUNT_COUNT};
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     application::Application,
-    ids::compute_sha256,
+    ids::compute_joined_sha256,
     ids::{BankId, Digest, GroupId},
+    options::CheckOptions,
     salted_shares::{
         SaltedShares, SaltedSharing, combine_digests, read_elements, share_with_salts,
     },
 };
 
 const BORROWER_LABEL: &[u8] = b"bulwark v2 borrower salt";
+const HOLD_BORROWER_LABEL: &[u8] = b"bulwark v3 borrower salt";
+const OPTIONS_LABEL: &[u8] = b"bulwark v3 options";
+/// Joins the IDs of a joint check. No UTF-8 text has it.
+pub const ID_SEPARATOR_BYTE: u8 = 0xff;
 const APPLICATION_LABEL: &[u8] = b"bulwark v2 application";
 /// The block with the coefficients of the first amount. Blocks 1 to 5 are the members' salts.
 const FIRST_COEFFICIENT_BLOCK: u8 = 6;
@@ -41,7 +46,7 @@ pub fn get_max_missing_count(asked_count: usize) -> usize {
 pub struct JobSubject {
     /// The policy whose digest is the header's `policy_digest`.
     pub policy: PolicyId,
-    /// Commits to the borrower ID as submitted. Each contributor checks the ID that it receives.
+    /// Commits to the applicants' IDs as submitted. Each contributor checks the IDs that it receives.
     pub borrower_commitment: Digest,
     /// Commits to every candidate member's shares of the application. Each member checks its own.
     pub application_commitment: Digest,
@@ -49,6 +54,8 @@ pub struct JobSubject {
     pub consortium_wide: bool,
     /// The banks that were asked and whose positions do not count, in ascending order.
     pub missing_contributors: Vec<BankId>,
+    /// Commits to the request's `hold`, `priority` and `callback`. A job has it from its first batch lease on.
+    pub options_commitment: Option<Digest>,
 }
 
 impl JobSubject {
@@ -97,7 +104,13 @@ impl BorrowerSalt {
     /// Returns the SHA-256 of the salt and `borrower_id`, exactly as it was submitted: banks may
     /// look up that spelling, so all of them must get the same one.
     pub fn commit_to_borrower(&self, borrower_id: &str) -> Digest {
-        compute_sha256(&Zeroizing::new([&self.0, borrower_id.as_bytes()].concat()))
+        self.commit_to_applicants(&[borrower_id])
+    }
+
+    /// Like [`Self::commit_to_borrower`] for a borrower and its co-borrowers, in the request's order.
+    pub fn commit_to_applicants(&self, ids: &[impl AsRef<str>]) -> Digest {
+        let ids = Vec::from_iter(ids.iter().map(|id| id.as_ref().as_bytes()));
+        compute_joined_sha256([&self.0, &Zeroizing::new(ids.join(&ID_SEPARATOR_BYTE))])
     }
 }
 
@@ -116,13 +129,39 @@ impl RequestKey {
             application_commitment: self.commit_to_application(application, candidates),
             consortium_wide: false,
             missing_contributors: Vec::new(),
+            options_commitment: None,
         })
     }
 
-    /// Returns the salt of the job's `borrower_commitment`.
+    fn derive_block(&self, parts: &[&[u8]]) -> [u8; 32] {
+        let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, &self.0));
+        parts.iter().for_each(|part| context.update(part));
+        let block = context.sign();
+        std::array::from_fn(|index| block.as_ref()[index])
+    }
+
+    /// Returns the salt of the `borrower_commitment` of a job without a hold.
     pub fn derive_borrower_salt(&self) -> BorrowerSalt {
-        let block = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), BORROWER_LABEL);
-        BorrowerSalt(std::array::from_fn(|index| block.as_ref()[index]))
+        self.derive_salt(None)
+    }
+
+    /// Returns the salt of the job's `borrower_commitment`. A check excludes its own hold, so `hold_id`
+    /// can change the verdict, and must bind verifiers that ignore `options_commitment` too.
+    pub fn derive_salt(&self, hold_id: Option<&str>) -> BorrowerSalt {
+        BorrowerSalt(match hold_id {
+            None => self.derive_block(&[BORROWER_LABEL]),
+            Some(id) => self.derive_block(&[HOLD_BORROWER_LABEL, id.as_bytes()]),
+        })
+    }
+
+    /// Returns the job's `options_commitment`.
+    pub fn commit_to_options(&self, options: &CheckOptions) -> Digest {
+        let hold_id = options.get_hold_id().unwrap_or_default();
+        Digest(self.derive_block(&[
+            OPTIONS_LABEL,
+            &options.encode_fixed_part(),
+            hold_id.as_bytes(),
+        ]))
     }
 
     /// Returns the SHA-256 of the digests of each member's shares, for each of `candidates`.
@@ -137,12 +176,21 @@ impl RequestKey {
         }))
     }
 
-    /// Block `i` is HMAC-SHA256(key, label || group as u16 big-endian || i).
+    /// Returns the shares of all amounts. Without a payoff, those of its three amounts are zero.
     pub fn share_application(
         &self,
         application: &Application,
         group: GroupId,
     ) -> SaltedSharing<APPLICATION_AMOUNT_COUNT> {
+        self.share_amounts(application, group)
+    }
+
+    /// Returns the shares of the first `N` amounts. Block `i` is HMAC-SHA256(key, label || group as u16 big-endian || i).
+    pub fn share_amounts<const N: usize>(
+        &self,
+        application: &Application,
+        group: GroupId,
+    ) -> SaltedSharing<N> {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &self.0);
         let derive_block = |index: u8| {
             hmac::sign(
@@ -152,6 +200,9 @@ impl RequestKey {
         };
         let amounts = application.list_amounts();
         let polynomials = Zeroizing::new(std::array::from_fn(|index| {
+            if index >= LOAN_AMOUNT_COUNT && !application.has_payoff() {
+                return [Fp::ZERO; 3];
+            }
             let block = derive_block(FIRST_COEFFICIENT_BLOCK + index as u8);
             let [linear, quadratic] = read_elements(block.as_ref());
             [Fp::new(amounts[index]), linear, quadratic]

@@ -43,18 +43,15 @@ pub fn build_subject(policy: &Policy) -> JobSubject {
         application_commitment: Digest::default(),
         consortium_wide: false,
         missing_contributors: Vec::new(),
+        options_commitment: None,
     }
 }
 
 /// Returns the application with `amounts` in circuit order. An omitted amount is 0.
 pub fn build_application(amounts: &[u64]) -> Application {
-    let get_amount = |index| amounts.get(index).copied().unwrap_or_default();
-    Application {
-        monthly_income_cents: get_amount(0),
-        requested_amount_cents: get_amount(1),
-        monthly_payment_cents: get_amount(2),
-        variable_rate_amount_cents: get_amount(3),
-    }
+    Application::from_amounts(std::array::from_fn(|index| {
+        *amounts.get(index).unwrap_or(&0)
+    }))
 }
 
 /// Returns a topology of one shard with placeholder endpoints, and the root secret of every agent and worker.

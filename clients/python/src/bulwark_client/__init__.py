@@ -9,7 +9,7 @@ from .errors import (
     OutcomeUnknownError,
     VerificationError,
 )
-from .models import Account, Application, FeeTotals, Job, PolicyId, Statement, Verdict
+from .models import Account, Application, FeeTotals, HoldRequest, Job, PolicyId, Statement, Verdict
 from .verification import VerifiedReceipt, verify_job, verify_webhook
 
 __all__ = [
@@ -19,6 +19,7 @@ __all__ = [
     "BulwarkError",
     "Client",
     "FeeTotals",
+    "HoldRequest",
     "InvalidArgumentError",
     "Job",
     "OutcomeLostError",

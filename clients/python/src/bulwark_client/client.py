@@ -6,6 +6,7 @@ import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import asdict
 from datetime import datetime
 from queue import Empty, SimpleQueue
 from threading import Thread
@@ -21,7 +22,16 @@ from .errors import (
     OutcomeLostError,
     OutcomeUnknownError,
 )
-from .models import Account, Application, Job, Statement, select_fields
+from .models import (
+    Account,
+    Application,
+    HoldRequest,
+    Job,
+    PolicyId,
+    Priority,
+    Statement,
+    select_fields,
+)
 
 _WAIT_MS = 10_000
 _REQUEST_TIMEOUT_SECONDS = 30.0
@@ -86,26 +96,37 @@ class Client:
         *,
         idempotency_key: str,
         borrower_id: str,
+        co_borrower_ids: Sequence[str] = (),
         contributors: Sequence[str] | None = None,
         application: Application,
         timeout_ms: int | None = None,
         policy: str | None = None,
         reference: str | None = None,
+        hold: HoldRequest | None = None,
+        priority: Priority | None = None,
+        callback: bool | None = None,
     ) -> Job:
         """Submits a loan check. The same `idempotency_key` and arguments return the same job.
 
         Without `contributors`, every bank is asked. If one cannot answer, the job names it in
         `missing_contributors` and is not approved. `reference` is the bank's own name for the
-        check, which no other bank and no replica can read.
+        check, which no other bank and no replica can read. `co_borrower_ids` makes the check a
+        joint one, and `hold` makes every other check count the application.
         """
         _validate_header_value("idempotency_key", idempotency_key)
+        if isinstance(co_borrower_ids, str):
+            raise InvalidArgumentError("co_borrower_ids must be a list of IDs, not a str")
         body = {
             "borrower_id": borrower_id,
+            "co_borrower_ids": list(co_borrower_ids) or None,
             "contributors": None if contributors is None else list(contributors),
             "application": application.to_document(),
             "timeout_ms": timeout_ms,
             "policy": policy,
             "reference": reference,
+            "hold": None if hold is None else asdict(hold),
+            "priority": priority,
+            "callback": callback,
         }
         body = {name: value for name, value in body.items() if value is not None}
         headers = {"Idempotency-Key": idempotency_key.encode()}
@@ -180,6 +201,13 @@ class Client:
     def list_banks(self) -> list[str]:
         """Returns the names of the member banks, in ascending order."""
         return [bank["id"] for bank in self._request("GET", "/v1/banks")["banks"]]
+
+    def get_policy_file(self, policy: PolicyId) -> dict[str, Any]:
+        """Returns the file of a job's `policy`, which `verify_job` needs for a payoff."""
+        for document in self._request("GET", "/v1/policies")["policies"]:
+            if PolicyId(**select_fields(PolicyId, document)) == policy:
+                return dict(document["file"])
+        raise BulwarkError(f"the agent has no file of {policy}")
 
     def get_jwks(self) -> dict[str, Any]:
         """Returns the key set for `verify_job`."""

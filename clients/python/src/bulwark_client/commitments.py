@@ -7,6 +7,7 @@ from collections.abc import Sequence
 MODULUS = 2**61 - 1
 _POINTS = range(1, 6)
 _FIRST_COEFFICIENT_BLOCK = 6
+_LOAN_AMOUNT_COUNT = 4
 
 
 def derive_mask(verdict_key: bytes, group: int, attempt: int) -> tuple[int, str]:
@@ -17,16 +18,30 @@ def derive_mask(verdict_key: bytes, group: int, attempt: int) -> tuple[int, str]
     return polynomial[0], hashlib.sha256(digests).hexdigest()
 
 
-def commit_to_borrower(request_key: bytes, borrower_id: str) -> str:
-    """Returns the `borrower_commitment` of `borrower_id`, as it was submitted."""
-    salt = hmac.digest(request_key, b"bulwark v2 borrower salt", "sha256")
-    return hashlib.sha256(salt + borrower_id.encode()).hexdigest()
+def commit_to_applicants(request_key: bytes, ids: Sequence[str], hold_id: str | None) -> str:
+    """Returns the `borrower_commitment` of a borrower and its co-borrowers, as submitted."""
+    label = b"bulwark v2 borrower salt"
+    if hold_id is not None:
+        label = b"bulwark v3 borrower salt" + hold_id.encode()
+    salt = hmac.digest(request_key, label, "sha256")
+    return hashlib.sha256(salt + b"\xff".join(text.encode() for text in ids)).hexdigest()
+
+
+def commit_to_options(
+    request_key: bytes, is_background: bool, has_callback: bool, ttl_seconds: int, hold_id: str
+) -> str:
+    """Returns the `options_commitment`. Without a hold, its two arguments are 0 and ""."""
+    options = bytes([is_background, has_callback]) + ttl_seconds.to_bytes(4, "big")
+    message = b"bulwark v3 options" + options + hold_id.encode()
+    return hmac.digest(request_key, message, "sha256").hex()
 
 
 def commit_to_application(
     request_key: bytes, amounts: Sequence[int], candidates: Sequence[int]
 ) -> str:
-    """Returns the `application_commitment` of the four `amounts`."""
+    """Returns the `application_commitment` of the seven `amounts`."""
+    if not any(amounts[_LOAN_AMOUNT_COUNT:]):
+        amounts = amounts[:_LOAN_AMOUNT_COUNT]
     commitment = hashlib.sha256()
     for group in candidates:
         prefix = b"bulwark v2 application" + group.to_bytes(2, "big")

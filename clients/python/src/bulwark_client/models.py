@@ -1,13 +1,14 @@
 """The documents of the HTTP API. Amounts are integer cents."""
 
 from collections.abc import Mapping
-from dataclasses import asdict, dataclass, field, fields
+from dataclasses import dataclass, field, fields
 from datetime import date, datetime
 from typing import Any, Literal, Self, TypeVar
 
 from .errors import VerificationError
 
 JobState = Literal["queued", "leased", "succeeded", "failed", "expired"]
+Priority = Literal["live", "background"]
 FeeState = Literal["held", "charged", "refunded"]
 
 
@@ -19,13 +20,26 @@ class Application:
     requested_amount_cents: int
     monthly_payment_cents: int
     variable_rate_amount_cents: int = 0
+    payoff_balance_cents: int = 0
+    """The booked balance that the new loan pays off."""
+    payoff_monthly_payment_cents: int = 0
+    payoff_variable_rate_cents: int = 0
 
     def to_document(self) -> dict[str, int]:
-        """Returns the `application` of a request. It omits a variable-rate amount of 0."""
-        document = asdict(self)
-        if self.variable_rate_amount_cents == 0:
-            del document["variable_rate_amount_cents"]
-        return document
+        """Returns the `application` of a request. It omits each optional amount that is 0."""
+        return {
+            member.name: amount
+            for member in fields(self)
+            if (amount := getattr(self, member.name)) != member.default
+        }
+
+
+@dataclass(frozen=True, kw_only=True)
+class HoldRequest:
+    """Makes every other check count an application. `id` is the loan's future `loan_id`."""
+
+    id: str
+    ttl_seconds: int
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -2,29 +2,20 @@
 
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import astuple
 from datetime import datetime
 from typing import Any
 
 import jwt
 from standardwebhooks.webhooks import Webhook, WebhookVerificationError
 
-from .commitments import MODULUS, commit_to_application, commit_to_borrower, derive_mask
+from .commitments import MODULUS, derive_mask
 from .errors import InvalidArgumentError, VerificationError
-from .models import Application, Job, PolicyId, Verdict, select_fields
+from .models import Job, PolicyId, Verdict, select_fields
+from .request_verification import verify_request
 
 _RECEIPT_VERSION = 1
 _KEY_LENGTH = 32
-_MAX_AMOUNT_CENTS = 2**34 - 1
 _INCOMPLETE_OFFSET = 8
-_REQUEST_MEMBERS = {
-    "borrower_id",
-    "contributors",
-    "timeout_ms",
-    "policy",
-    "reference",
-    "application",
-}
 
 
 class VerifiedReceipt(dict[str, Any]):
@@ -34,12 +25,17 @@ class VerifiedReceipt(dict[str, Any]):
 
 
 def verify_job(
-    job: Job, jwks: Mapping[str, Any], *, request: Mapping[str, Any] | None = None
+    job: Job,
+    jwks: Mapping[str, Any],
+    *,
+    request: Mapping[str, Any] | None = None,
+    policy: Mapping[str, Any] | None = None,
 ) -> VerifiedReceipt:
     """Verifies that `job` follows from its receipt, and returns the receipt's payload.
 
-    With `request`, the body of `POST /v1/checks`, also verifies that the receipt is about its
-    borrower, application, contributors and policy. Its `application` may be an `Application`.
+    With `request`, the body of `POST /v1/checks`, also verifies that the receipt is about it.
+    Its `application` may be an `Application`, and its `hold` a `HoldRequest`. A request with a
+    payoff also needs `policy`, the parsed file of the job's policy.
 
     Raises `VerificationError` otherwise. An expired job has no receipt, so it does not verify.
     """
@@ -63,8 +59,8 @@ def verify_job(
     if job.contributors is not None:
         signed_values["contributors"] = tuple(payload["contributors"])
     if job.policy is not None:
-        policy = payload.get("policy")
-        signed_values["policy"] = policy and PolicyId(**select_fields(PolicyId, policy))
+        policy_id = payload.get("policy")
+        signed_values["policy"] = policy_id and PolicyId(**select_fields(PolicyId, policy_id))
     for name, signed_value in signed_values.items():
         if getattr(job, name) != signed_value:
             raise VerificationError(f"the job's {name} contradicts its receipt")
@@ -75,7 +71,11 @@ def verify_job(
             f"the job's decided_at {job.decided_at} is past its deadline {job.deadline}"
         )
     if request is not None:
-        _verify_request(payload, job.request_key, request)
+        if "revision" not in payload:
+            raise VerificationError(
+                "the receipt is from release 0.1, and binds no borrower or application"
+            )
+        verify_request(payload, _decode_key("request_key", job.request_key), request, policy)
     elif job.request_key is not None:
         payload.unsigned_members += ("request_key",)
     if job.reference is not None:
@@ -143,50 +143,3 @@ def _unmask_verdict(payload: Mapping[str, Any], verdict_key: str | None) -> Verd
         exposure_ok=bool(bits & 0b010),
         stress_ok=bool(bits & 0b100),
     )
-
-
-def _list_amounts(application: Application | Mapping[str, Any]) -> tuple[int, ...]:
-    if not isinstance(application, Application):
-        try:
-            members = {name: value for name, value in application.items() if value is not None}
-            application = Application(**members)
-        except (AttributeError, TypeError) as error:
-            raise VerificationError(f"the request's application is malformed: {error}") from None
-    amounts = astuple(application)
-    # Amounts that differ by the field's modulus have the same shares.
-    if not all(type(amount) is int and 0 <= amount <= _MAX_AMOUNT_CENTS for amount in amounts):
-        raise VerificationError(
-            f"the request's application must have integers from 0 to {_MAX_AMOUNT_CENTS}"
-        )
-    return amounts
-
-
-def _verify_request(
-    payload: Mapping[str, Any], request_key: str | None, request: Mapping[str, Any]
-) -> None:
-    if "revision" not in payload:
-        raise VerificationError(
-            "the receipt is from release 0.1, and binds no borrower or application"
-        )
-    if unknown_names := sorted(request.keys() - _REQUEST_MEMBERS):
-        raise VerificationError(f"the request has the unknown field {unknown_names[0]!r}")
-    key = _decode_key("request_key", request_key)
-    borrower_id = request.get("borrower_id")
-    amounts = _list_amounts(request.get("application", {}))
-    named_banks = request.get("contributors")
-    if named_banks is None:
-        has_same_contributors = payload.get("consortium_wide") is True
-    else:
-        is_complete = not payload["missing_contributors"]
-        has_same_contributors = is_complete and set(named_banks) == set(payload["contributors"])
-    comparisons = {
-        "borrower_id": isinstance(borrower_id, str)
-        and commit_to_borrower(key, borrower_id) == payload["borrower_commitment"],
-        "application": commit_to_application(key, amounts, payload["candidates"])
-        == payload["application_commitment"],
-        "contributors": has_same_contributors,
-        "policy": (request.get("policy") or "default") == payload["policy"]["name"],
-    }
-    for name, is_equal in comparisons.items():
-        if not is_equal:
-            raise VerificationError(f"the request's {name} contradicts the receipt")

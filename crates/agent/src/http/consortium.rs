@@ -7,7 +7,7 @@ use bulwark_contributor::BorrowerHasher;
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_types::{
     ids::{BankId, Digest},
-    policy::Policy,
+    policy::{Policy, PolicyFile},
     receipt::Jwks,
 };
 use futures::future::try_join_all;
@@ -95,6 +95,9 @@ pub struct PolicyDocument {
     scenarios: Vec<ScenarioDocument>,
     /// The multiplication triples of a check with one contributor.
     triple_count: u64,
+    /// The policy's file, whose digest is `digest`. A verifier needs it for a request with a payoff.
+    #[schema(value_type = Object)]
+    file: PolicyFile,
 }
 
 /// One stress scenario.
@@ -123,6 +126,7 @@ impl PolicyDocument {
             min_passed_scenarios: rules.min_passed_scenarios,
             scenarios: scenarios.collect(),
             triple_count: policy.count_blocks() * BLOCK_TRIPLE_COUNT,
+            file: policy.build_file(),
         }
     }
 }

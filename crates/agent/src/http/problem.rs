@@ -169,6 +169,7 @@ impl From<SubmitError> for Problem {
                 reason: Some(reason),
                 ..Self::new(ProblemCode::ContributorFailed, error)
             },
+            SubmitError::InvalidField(error) => error.into(),
             SubmitError::Policy(error) => FieldError::new("policy", error.to_string()).into(),
             SubmitError::Unknown(_) | SubmitError::Mismatch(_) | SubmitError::Moved => {
                 Self::new(ProblemCode::Unavailable, error)

@@ -30,7 +30,8 @@ impl Submission {
             Err(
                 SubmitError::Overloaded { .. }
                 | SubmitError::Contributor { .. }
-                | SubmitError::Policy(_),
+                | SubmitError::Policy(_)
+                | SubmitError::InvalidField(_),
             ) if had_unknown_outcome => Err(LedgerError::RefusedAfterUnknownOutcome.into()),
             result => result,
         }
@@ -41,6 +42,8 @@ impl Submission {
         let (agent, view) = (&self.agent, self.get_view(shard).await?);
         let submission = self.select_policy().and_then(|policy| {
             self.check_membership(shard, &view)?;
+            (self.check.request.application.check_new_loan(&policy.rules))
+                .map_err(|error| SubmitError::InvalidField(error.into()))?;
             Ok(Arc::new(agent.submitter.build_submission(
                 &agent.get_topology(),
                 &agent.get_secret(),

@@ -215,7 +215,7 @@ impl Submission {
         let mut collection = Collection::start(
             &self.agent,
             &requested_header,
-            self.check.borrower_id.as_submitted(),
+            &self.check.request.borrower_ids[0],
             started_at..end,
             self.list_skipped_banks(shard, &header.contributors),
         );
@@ -330,7 +330,7 @@ impl Submission {
         let mut header = (self.resolve_check(view, policy)).build_header(self.agent.bank, &secret);
         header.candidates = choose_candidates(&query, &mut rand::rng());
         let commitment = (secret.derive_request_key(&header))
-            .commit_to_application(&self.check.application, &header.candidates);
+            .commit_to_application(&self.check.request.application, &header.candidates);
         let subject = header.subject.as_mut().expect("a new job has a subject");
         subject.application_commitment = commitment;
         header
@@ -344,8 +344,10 @@ impl Submission {
         credit: &mut Credit<'_>,
     ) -> Result<Job, SubmitError> {
         let seal_application = |header| {
-            (self.agent.seal_application(header, &self.check.application))
-                .map_err(|error| SubmitError::Unknown(error.to_string()))
+            (self
+                .agent
+                .seal_application(header, &self.check.request.application))
+            .map_err(|error| SubmitError::Unknown(error.to_string()))
         };
         let ((), mut application) = tokio::try_join!(
             biased;

@@ -89,7 +89,7 @@ impl LoanDesk {
             document.verdict,
             sample.expected_verdict
         );
-        let payload = document.verify_with_request(&self.jwks, &sample.build_request())?;
+        let payload = document.verify_with_request(&self.jwks, &sample.build_request(), None)?;
         Ok(VerifiedCheck {
             document,
             payload,

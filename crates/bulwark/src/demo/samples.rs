@@ -17,6 +17,9 @@ pub const APPLICATION: Application = Application {
     requested_amount_cents: 2_500_000,
     monthly_payment_cents: 48_000,
     variable_rate_amount_cents: 0,
+    payoff_balance_cents: 0,
+    payoff_monthly_payment_cents: 0,
+    payoff_variable_rate_cents: 0,
 };
 
 pub struct Position {
@@ -129,6 +132,7 @@ impl Sample {
             timeout_ms: None,
             policy: None,
             application: APPLICATION,
+            ..CheckRequest::default()
         }
     }
 }

@@ -76,7 +76,7 @@ impl Fixture {
             self.desk.fetch_jwks().await,
             serde_json::from_value(request),
         );
-        (document.verify_with_request(&jwks, &request.unwrap())).unwrap();
+        (document.verify_with_request(&jwks, &request.unwrap(), None)).unwrap();
         document
     }
 

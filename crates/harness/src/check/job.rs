@@ -353,7 +353,7 @@ impl JobChecker<'_> {
                 format!("is approved without {missing_banks:?}"),
             );
         }
-        match document.verify_with_request(&self.reference.jwks, &entry.build_request()) {
+        match document.verify_with_request(&self.reference.jwks, &entry.build_request(), None) {
             Ok(payload) if payload.submitter == entry.submitter => {
                 self.check_asked_banks(&payload.contributors, missing_banks);
             }

@@ -28,6 +28,7 @@ define_stored_types! {
         application_commitment: [u8; 32],
         consortium_wide: bool,
         missing_contributors: Vec<u16>,
+        options_commitment: Option<[u8; 32]>,
     };
     struct SealedReference = reference::SealedReference { digest: [u8; 32], ciphertext: Bytes };
     struct JobHeader = job::JobHeader {
@@ -85,7 +86,7 @@ define_stored_types! {
     struct InputReference = batch::InputReference {
         agent: AgentId, kind: InputKind, sealed_rows: u64, used_rows: u64, digest: [u8; 32],
     };
-    struct ApplicationFacts = batch::ApplicationFacts { commitment: [u8; 32], verdict_nonce: [u8; 16] };
+    struct ApplicationFacts = batch::ApplicationFacts { commitment: [u8; 32], options_commitment: [u8; 32], verdict_nonce: [u8; 16] };
     struct BatchLease = batch::BatchLease {
         token: u64,
         header: BatchHeader,

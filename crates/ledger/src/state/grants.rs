@@ -23,7 +23,7 @@ fn is_same_job(saved: &JobHeader, next: &JobHeader) -> bool {
         let mut header = header.get_requested_header().into_owned();
         header.candidates.clear();
         if let Some(subject) = &mut header.subject {
-            subject.application_commitment = Default::default();
+            (subject.application_commitment, subject.options_commitment) = Default::default();
         }
         header
     });

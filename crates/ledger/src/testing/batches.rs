@@ -72,6 +72,7 @@ impl TestLog {
             row_index,
             application: ApplicationFacts {
                 commitment: Digest([group.0 as u8; 32]),
+                options_commitment: Digest([3; 32]),
                 verdict_nonce: VerdictNonce(build_job_id(self.index << 8 | row_index as u64).0),
             },
             new_job: self.build_new_job(row),

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::{ApplicationError, CheckRequest, DocumentState, FeeState, JobDocument};
+use super::{ApplicationError, CheckOptions, CheckRequest, DocumentState, FeeState, JobDocument};
 use bulwark_types::{
-    policy::DEFAULT_POLICY_NAME,
+    options::HoldError,
+    policy::{DEFAULT_POLICY_NAME, Policy},
     receipt::{Jwks, ReceiptError, ReceiptPayload, ReceiptState, verify_receipt},
-    subject::JobSubject,
+    subject::{JobSubject, PolicyId},
     time::Timestamp,
     verdict::{UnmaskError, Verdict},
 };
@@ -37,6 +38,15 @@ pub enum VerifyError {
     /// No agent accepts the request's application.
     #[error("the request's {field} {0}", field = .0.get_field())]
     InvalidApplication(#[from] ApplicationError),
+    /// No agent accepts the request's hold.
+    #[error("the request's {field} {0}", field = .0.get_field())]
+    InvalidHold(#[from] HoldError),
+    /// A refinance verifies only with its policy's rules.
+    #[error("the request has a payoff, so its verification needs the file of policy {0}")]
+    PolicyRequired(PolicyId),
+    /// The given policy is not the job's.
+    #[error("the policy file does not have the receipt's policy_digest, of policy {0}")]
+    WrongPolicy(PolicyId),
     /// The receipt does not verify.
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
@@ -168,12 +178,13 @@ impl JobDocument {
         Ok(payload)
     }
 
-    /// Like [`Self::verify`], and also verifies that the receipt is about the borrower, the
-    /// application, the contributors and the policy name of `request`.
+    /// Like [`Self::verify`], and also verifies that the receipt is about the applicants, the application, the
+    /// contributors, the policy name and the options of `request`. A request with a payoff needs `policy`.
     pub fn verify_with_request(
         &self,
         jwks: &Jwks,
         request: &CheckRequest,
+        policy: Option<&Policy>,
     ) -> Result<ReceiptPayload, VerifyError> {
         let payload = self.verify(jwks)?;
         let binding = payload.binding.as_ref().ok_or(VerifyError::Unbound)?;
@@ -181,9 +192,25 @@ impl JobDocument {
         // Amounts that differ by the field's modulus have the same shares.
         request.application.validate()?;
         let subject = &binding.subject;
-        let borrower_commitment = key
-            .derive_borrower_salt()
-            .commit_to_borrower(&request.borrower_id);
+        match policy {
+            Some(policy) if policy.digest == payload.policy_digest => {
+                request.application.check_new_loan(&policy.rules)?;
+            }
+            Some(_) => return Err(VerifyError::WrongPolicy(subject.policy.clone())),
+            None if request.application.has_payoff() => {
+                return Err(VerifyError::PolicyRequired(subject.policy.clone()));
+            }
+            None => {}
+        }
+        let options = request.get_options();
+        (options.hold.as_ref()).map_or(Ok(()), |hold| hold.validate())?;
+        let has_same_options = match subject.options_commitment {
+            Some(commitment) => commitment == key.commit_to_options(&options),
+            None => options == CheckOptions::default(),
+        };
+        let applicant_ids = request.list_applicant_ids();
+        let borrower_commitment =
+            (key.derive_salt(options.get_hold_id())).commit_to_applicants(&applicant_ids);
         let application_commitment =
             key.commit_to_application(&request.application, &binding.candidates);
         let has_same_contributors = match &request.contributors {
@@ -195,8 +222,13 @@ impl JobDocument {
         };
         let policy_name = request.policy.as_deref().unwrap_or(DEFAULT_POLICY_NAME);
         match find_mismatch(&[
+            ("hold, priority or callback", has_same_options),
             (
-                "borrower_id",
+                if applicant_ids.len() == 1 {
+                    "borrower_id"
+                } else {
+                    "borrower_id or co_borrower_ids"
+                },
                 borrower_commitment == subject.borrower_commitment,
             ),
             (

@@ -79,6 +79,24 @@ impl LoanPolicy {
         }
         Ok(())
     }
+
+    /// Returns the name of the first verdict bit that is false for `income` with the total
+    /// `[balance, variable_rate_balance, monthly_payment]`.
+    pub fn find_failed_test(&self, income: u64, debt: [u64; 3]) -> Option<&'static str> {
+        let ([balance, variable_rate_balance, payment], income) =
+            (debt.map(u128::from), u128::from(income));
+        let passed_scenarios = self.scenarios.iter().filter(|scenario| {
+            120_000 * payment + u128::from(scenario.rate_shock_bps) * variable_rate_balance
+                <= 12 * u128::from(scenario.max_dti_bps) * income
+        });
+        if 10_000 * payment > u128::from(self.max_dti_bps) * income {
+            Some("dti_ok")
+        } else if balance > u128::from(self.max_exposure_months) * income {
+            Some("exposure_ok")
+        } else {
+            (passed_scenarios.count() < self.min_passed_scenarios as usize).then_some("stress_ok")
+        }
+    }
 }
 
 fn check_limit(field: impl ToString, value: u32, maximum: u32) -> Result<(), PolicyError> {

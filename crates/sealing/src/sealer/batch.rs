@@ -3,7 +3,6 @@
 use bulwark_mpc::{SecretBuffer, batch_proof::VALUE_COUNT, seeded_sharing::Seed};
 use bulwark_programs::loan::{self, APPLICATION_PROOF_COUNT};
 use bulwark_types::{
-    application::Application,
     batch::{ApplicationFacts, BatchHeader, HashedInput, InputKind, MAX_ROW_COUNT, VerdictNonce},
     ids::SeedTableId,
     keys::RootSecret,
@@ -15,6 +14,7 @@ use super::{SealError, Sealer};
 use crate::{
     batch_input::{InputWriter, REFUSED_ENTRY, Shape},
     envelope::Binding,
+    request_cipher::RequestSecrets,
     row_application::{RowSharing, SECTION_LENGTH, append_section},
 };
 
@@ -46,33 +46,34 @@ impl Sealer {
         topology: &Topology,
         header: &BatchHeader,
         table_id: Option<SeedTableId>,
-        applications: &[Option<Application>],
+        requests: &[Option<RequestSecrets>],
         secret: &RootSecret,
         rng: &mut impl CryptoRng,
     ) -> Result<(HashedInput, Vec<ApplicationFacts>), SealError> {
         let kind = InputKind::Applications;
-        let writer = self.start_input(topology, header, table_id, kind, applications, rng)?;
-        let mut entries = SecretBuffer::new(applications.len());
-        for (entries, application) in entries.iter_mut().zip(applications) {
-            *entries = match application {
-                Some(application) => loan::list_proven_values(application.list_amounts()),
+        let writer = self.start_input(topology, header, table_id, kind, requests, rng)?;
+        let mut entries = SecretBuffer::new(requests.len());
+        for (entries, request) in entries.iter_mut().zip(requests) {
+            *entries = match request {
+                Some(request) => loan::list_proven_values(request.application.list_amounts()),
                 None => [REFUSED_ENTRY; APPLICATION_PROOF_COUNT],
             };
         }
         let (member_keys, mut facts) = (writer.member_keys, Vec::new());
         let input = writer.seal_entries(entries.as_flattened(), |input, context| {
-            for (row, application) in header.rows.iter().zip(applications) {
-                let Some(application) = application else {
+            for (row, request) in header.rows.iter().zip(requests) {
+                let Some(request) = request else {
                     input.extend_from_slice(&[0; SECTION_LENGTH]);
                     continue;
                 };
                 let (secret, verdict_nonce) =
                     (secret.get_row_secret(row), VerdictNonce(rng.random()));
                 let verdict_key = secret.derive_verdict_key(verdict_nonce);
+                let request_key = secret.derive_request_key();
                 let sharing = RowSharing {
                     verdict_nonce,
-                    amounts: &(secret.derive_request_key())
-                        .share_application(application, header.group),
+                    options_commitment: request_key.commit_to_options(&request.options),
+                    amounts: &request_key.share_application(&request.application, header.group),
                     mask: &verdict_key.derive_mask(header.group, row.attempt).sharing,
                 };
                 facts.push(append_section(input, &sharing, member_keys, context, rng));

@@ -16,7 +16,16 @@ use bulwark_types::{
 use rand::{CryptoRng, Rng};
 
 use super::TestCluster;
-use crate::VALUE_COUNT;
+use crate::{RequestSecrets, VALUE_COUNT};
+
+/// Returns a request about [`BORROWER_ID`] with `amounts` in circuit order. An omitted amount is 0.
+pub fn build_request(amounts: &[u64]) -> RequestSecrets {
+    RequestSecrets {
+        borrower_ids: vec![BORROWER_ID.to_owned()],
+        application: build_application(amounts),
+        options: Default::default(),
+    }
+}
 
 /// The plaintext of one row.
 #[derive(Debug, Clone)]
@@ -139,7 +148,7 @@ impl TestCluster {
                     InputKind::Applications => {
                         let secret = &self.secrets[&NodeId::Agent(bank.into())];
                         let applications = Vec::from_iter(
-                            checks.map(|check| Some(build_application(&check.application))),
+                            checks.map(|check| Some(build_request(&check.application))),
                         );
                         let (input, row_facts) = sealer
                             .seal_applications(

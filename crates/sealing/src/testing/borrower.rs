@@ -45,12 +45,14 @@ impl TestCluster {
                 application_commitment: Digest::default(),
                 consortium_wide: row.named_contributors.is_none(),
                 missing_contributors: Vec::new(),
+                options_commitment: None,
             })),
         };
         let (borrower, keys) = BorrowerCipher::new(row.submitter, secret).encrypt_borrowers(
             &self.topology,
             &job,
             &[encrypted_id.into()],
+            None,
             rng,
         );
         let index = job

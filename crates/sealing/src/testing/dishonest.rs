@@ -5,6 +5,7 @@ use bulwark_programs::loan::{self, APPLICATION_AMOUNT_COUNT};
 use bulwark_types::{
     application::Application,
     batch::{ApplicationFacts, BatchHeader, HashedInput, InputKind, VerdictNonce},
+    ids::Digest,
     keys::RootSecret,
     salted_shares::SaltedSharing,
     topology::Topology,
@@ -78,6 +79,7 @@ impl Sealer {
                     input.len(),
                     RowSharing {
                         verdict_nonce,
+                        options_commitment: Digest::default(),
                         amounts,
                         mask,
                     },

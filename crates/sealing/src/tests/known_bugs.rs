@@ -28,7 +28,7 @@ fn seal_application(fixture: &mut Fixture, amounts: [u64; 2], mask_error: Fp) ->
         masks[0].sharing[0].shares[0] += mask_error;
         CandidateShares {
             member_keys: &member_keys[index],
-            amounts: request_key.share_application(&build_application(&[amounts[index]; 4]), group),
+            amounts: request_key.share_amounts(&build_application(&[amounts[index]; 4]), group),
             masks,
         }
     });

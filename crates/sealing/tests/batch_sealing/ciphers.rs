@@ -10,6 +10,7 @@ use bulwark_types::{
     batch::{BatchHeader, EncryptedBorrower, EncryptedRequest, VerdictNonce, WrappedKey},
     ids::compute_sha256,
     job::JobHeader,
+    options::{CheckOptions, HoldRequest, Priority},
     testing::{BORROWER_ID, build_application},
     topology::Rotation,
 };
@@ -45,7 +46,8 @@ impl Submission {
             header: fixture.lease.header.clone(),
             request: RequestSecrets {
                 borrower_ids: borrower_ids.iter().map(|&id| id.to_owned()).collect(),
-                application: build_application(&[650_000, 2_500_000, 48_000, 7]),
+                application: build_application(&[650_000, 2_500_000, 48_000, 7, 900, 80, 70]),
+                options: Default::default(),
             },
             fixture,
         };
@@ -60,7 +62,7 @@ impl Submission {
         let salt = secret
             .get_row_secret(row)
             .derive_request_key()
-            .derive_borrower_salt();
+            .derive_salt(self.request.options.get_hold_id());
         let ids =
             Vec::from_iter(self.request.borrower_ids.iter().map(String::as_bytes)).join(&0xff);
         row.borrower_commitment = compute_sha256(&[&salt.0, &ids[..]].concat());
@@ -81,6 +83,7 @@ impl Submission {
             &cluster.topology,
             &self.job_header,
             &self.request.borrower_ids,
+            self.request.options.get_hold_id(),
             rng,
         )
     }
@@ -230,6 +233,37 @@ fn no_pad_repeats_between_banks_or_envelopes_of_one_row() {
         let first_word = words.next().unwrap();
         assert!(words.all(|word| differences.insert(word ^ first_word)));
     }
+}
+
+#[test]
+fn options_round_trip_in_one_length_and_a_hold_changes_the_borrowers_commitment() {
+    let mut submission = Submission::new(&["b-1", "b-2"]);
+    let secret = &submission.fixture.get_secret(SUBMITTER).clone();
+    let plain_commitment = submission.header.rows[0].borrower_commitment;
+    submission.request.options = CheckOptions {
+        hold: Some(HoldRequest {
+            id: "é".repeat(64),
+            ttl_seconds: 259_200,
+        }),
+        priority: Priority::Background,
+        has_callback: false,
+    };
+    submission.derive_headers(secret);
+    assert_ne!(
+        submission.header.rows[0].borrower_commitment,
+        plain_commitment
+    );
+    let request = submission.encrypt_request(secret);
+    assert_eq!(request.0.len(), EncryptedRequest::LENGTH);
+    assert_eq!(submission.decrypt_request(secret, &request), Ok(true));
+    // A contributor gets the salt and the applicants, and nothing of the hold.
+    let (borrower, keys) = submission.encrypt_borrowers(submission.build_cipher(SUBMITTER));
+    assert_eq!(
+        submission
+            .decrypt_borrowers(CONTRIBUTOR, &borrower, &keys[3])
+            .unwrap(),
+        ["b-1", "b-2"]
+    );
 }
 
 #[test]
@@ -408,7 +442,7 @@ fn stored_request_and_verdict_key_never_change() {
     assert_eq!(
         serde_json::json!([request_digest, key]),
         serde_json::json!([
-            "879509f6b90eef9830b28d45bb19d1f2c0f18854c061d1ecac3110feb3d393e4",
+            "2d0e4c53c4ce6280e4a6934a436e67960ba68b362414482723ec0d1c37fa2c70",
             "8bb0a807a9c924aec84ca5d8b4acae7f51718501d69835433c68921b3a889af0"
         ])
     );

@@ -4,6 +4,7 @@
 
 mod ciphers;
 mod evaluation;
+mod payoffs;
 mod privacy;
 mod soundness;
 
@@ -159,6 +160,11 @@ impl Fixture {
         (self.lease.inputs.iter())
             .position(|input| input.agent.bank == bank && input.kind == kind)
             .unwrap()
+    }
+
+    fn replace_input(&mut self, index: usize, input: HashedInput) {
+        self.lease.inputs[index].digest = input.get_digest();
+        self.inputs[index] = input;
     }
 
     /// Seals `positions` of [`CONTRIBUTOR`] for all rows.

@@ -1,7 +1,10 @@
 //! No altered, misplaced or dishonest input, and no inconsistent lease, gives a verdict.
 
 use bulwark_mpc::field::Fp;
-use bulwark_sealing::{SealError, testing::SectionChange};
+use bulwark_sealing::{
+    SealError,
+    testing::{SectionChange, build_request},
+};
 use bulwark_types::{
     batch::{BatchHeader, BatchInput},
     ids::{Digest, ShardId},
@@ -24,11 +27,6 @@ fn change_bytes(input: &HashedInput, change: impl FnOnce(&mut Vec<u8>)) -> Hashe
 }
 
 impl Fixture {
-    fn replace_input(&mut self, index: usize, input: HashedInput) {
-        self.lease.inputs[index].digest = input.get_digest();
-        self.inputs[index] = input;
-    }
-
     /// Returns two rows, of which only the first asks [`CONTRIBUTOR`].
     fn with_named_row(has_table: bool) -> Self {
         Self::with_checks(2, has_table, |checks| {
@@ -76,10 +74,7 @@ fn refused_row_never_counts_as_zero() {
 fn refused_application_has_no_facts_and_blocks_only_its_row() {
     let mut fixture = Fixture::new(3, true);
     let (bank, header) = (BankId(0), fixture.lease.header.select_rows(RowSet(0b101)));
-    let applications = [
-        None,
-        Some(build_application(&fixture.checks[2].application)),
-    ];
+    let applications = [None, Some(build_request(&fixture.checks[2].application))];
     let (secret, Fixture { cluster, rng, .. }) = (fixture.get_secret(bank).clone(), &mut fixture);
     let sealer = cluster.sealers.get_mut(&bank).unwrap();
     let (input, facts) = sealer
@@ -364,7 +359,7 @@ fn evaluate_changed_application(
 #[test]
 fn share_of_an_amount_or_the_mask_off_its_polynomial_is_invalid_at_its_member() {
     let fixture = &mut Fixture::new(3, true);
-    for index in 0..5 {
+    for index in 0..8 {
         let change = SectionChange::Shares(&|amounts, mask| {
             *amounts[3]
                 .shares
@@ -383,7 +378,7 @@ fn share_of_an_amount_or_the_mask_off_its_polynomial_is_invalid_at_its_member() 
 #[test]
 fn committed_amount_other_than_the_proven_one_fails_its_row() {
     let fixture = &mut Fixture::new(3, true);
-    for index in 0..4 {
+    for index in 0..7 {
         let change = SectionChange::Shares(&|amounts, _| {
             amounts
                 .iter_mut()
@@ -399,7 +394,7 @@ fn committed_amount_other_than_the_proven_one_fails_its_row() {
 #[test]
 fn altered_section_is_invalid_at_every_member() {
     let fixture = &mut Fixture::new(3, true);
-    for offset in (0..822).step_by(15) {
+    for offset in (0..974).step_by(15) {
         let states = evaluate_changed_application(
             fixture,
             SectionChange::Bytes(&|section| section[offset] ^= 1),

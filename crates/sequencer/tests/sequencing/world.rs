@@ -228,6 +228,7 @@ impl World {
                     application_commitment: Digest::default(),
                     consortium_wide: named_banks.is_empty(),
                     missing_contributors: Vec::new(),
+                    options_commitment: None,
                 })),
                 document_revision: 2,
                 reference: None,
@@ -432,6 +433,7 @@ impl World {
             vote.input_digest = Some(build_digest(exchange_index, 0));
             let facts = ApplicationFacts {
                 commitment: build_digest(exchange_index, key),
+                options_commitment: Digest([3; 32]),
                 verdict_nonce: VerdictNonce([0; 16]),
             };
             vote.applications

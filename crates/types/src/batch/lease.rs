@@ -46,6 +46,8 @@ pub struct InputReference {
 pub struct ApplicationFacts {
     /// The receipt's `application_commitment`.
     pub commitment: Digest,
+    /// The receipt's `options_commitment`.
+    pub options_commitment: Digest,
     /// The nonce of its verdict mask.
     pub verdict_nonce: VerdictNonce,
 }
@@ -138,6 +140,7 @@ impl BatchLease {
                 application_commitment: application.commitment,
                 consortium_wide: row.named_contributors.is_none(),
                 missing_contributors,
+                options_commitment: Some(application.options_commitment),
             })),
             document_revision: UNIQUE_ID_REVISION,
             reference: None,

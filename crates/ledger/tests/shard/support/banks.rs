@@ -53,6 +53,7 @@ pub fn answer_collection(request: CollectionRequest) -> CollectionResponse {
     let build_vote = |application_count| {
         let build_facts = |_| ApplicationFacts {
             commitment: Digest(rand::random()),
+            options_commitment: Digest([3; 32]),
             verdict_nonce: VerdictNonce(rand::random()),
         };
         CollectionResponse::Vote(Vote {
