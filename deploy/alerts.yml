@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The process cannot do its work. Its /readyz names any fault.
+      - alert: BulwarkShardDown
+        expr: bulwark_agent_is_shard_down == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A shard does not answer this agent. Its keys and jobs get 503, and issued keys avoid it.
       - alert: BulwarkReplicaAbsent
         expr: bulwark_ledger_absent_replicas > 0
         for: 1m

@@ -18,6 +18,7 @@ RULES = yaml.safe_load(RULES_FILE.read_text())["groups"][0]["rules"]
 SERIES = {
     "BulwarkProcessDown": ('up{job="bulwark"}', "1x20", "0x20"),
     "BulwarkNotReady": ("bulwark_is_ready", "1x20", "0x20"),
+    "BulwarkShardDown": ('bulwark_agent_is_shard_down{shard="0"}', "0x20", "1x20"),
     "BulwarkReplicaAbsent": ("bulwark_ledger_absent_replicas", "0x20", "1x20"),
     "BulwarkReplicaExcluded": ("bulwark_ledger_has_excluded_replica", "0x20", "1x20"),
     "BulwarkJobsExpire": (

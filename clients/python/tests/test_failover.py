@@ -157,6 +157,25 @@ def test_refusal_after_an_unknown_outcome_is_no_api_error(
         assert client.get_jwks() == {"code": ""}
 
 
+def test_issued_key_is_never_replaced(
+    agents: list[FixedAgent], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sent_keys = []
+
+    def refuse_check(handler: FixedHandler) -> None:
+        sent_keys.append(handler.headers["Idempotency-Key"])
+        handler.do_GET()
+
+    monkeypatch.setattr(FixedHandler, "do_POST", refuse_check)
+    monkeypatch.setattr(Client, "issue_idempotency_key", lambda _: generate_id())
+    agents[0].status = agents[1].status = 503
+    urls = [f"http://127.0.0.1:{agent.server_port}" for agent in agents]
+    client = Client(urls, "token", max_attempt_count=2)
+    with client, pytest.raises(OutcomeUnknownError) as raised:
+        submit_check(client, "bank-01", idempotency_key=None)
+    assert sent_keys == [raised.value.idempotency_key] * 4
+
+
 def test_refusal_of_a_read_is_final_after_an_unknown_outcome(agents: list[FixedAgent]) -> None:
     agents[0].status, agents[1].status = 503, 404
     with connect_client(agents) as client, pytest.raises(ApiError):

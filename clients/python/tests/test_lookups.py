@@ -19,6 +19,18 @@ def test_key_finds_the_banks_own_job_and_saves_nothing(cluster: Cluster, bank: B
         assert (problem["status"], problem["field"]) == (400, "idempotency_key")
 
 
+def test_call_without_a_key_gets_one_and_its_error_names_it(bank: Bank) -> None:
+    jobs = [run_check(bank.client, "bank-01", idempotency_key=None) for _ in range(2)]
+    assert jobs[0].job_id != jobs[1].job_id
+    with pytest.raises(ApiError) as raised:
+        submit_check(bank.client, "bank-01", idempotency_key=None, policy="unknown")
+    key = raised.value.idempotency_key
+    assert key is not None
+    job = run_check(bank.client, "bank-01", idempotency_key=key)
+    assert bank.client.find_job(key) == job
+    assert bank.client.get_account(allow_partial=True).missing_shards == ()
+
+
 def test_reference_finds_its_jobs_and_only_the_submitter_has_it(
     cluster: Cluster, bank: Bank, receiver: WebhookReceiver
 ) -> None:

@@ -176,7 +176,14 @@ impl Agent {
     /// Waits until the root secret may be used for `job_id`.
     pub async fn wait_for_verified_secret(&self, job_id: JobId) -> Result<(), SecretError> {
         let shard = self.topology.borrow().get_job_shard(job_id);
-        self.secret_evidence.wait_until_verified(shard).await
+        let Ok(ledger) = self.shards.get(shard).map(|shard| &shard.ledger) else {
+            return self.secret_evidence.wait_until_verified(shard).await;
+        };
+        tokio::select! {
+            biased;
+            result = self.secret_evidence.wait_until_verified(shard) => result,
+            error = ledger.liveness.wait_for_outage() => Err(SecretError::Unverified(shard, error.to_string())),
+        }
     }
 
     pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {

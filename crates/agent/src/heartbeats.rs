@@ -114,6 +114,9 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
             Ok(response) => {
                 (shard.late_agents).replace_list(&response.late_agents, &agent.get_topology());
                 shard.replace_credits(response.credits);
+                if response.lacks_available_group && shard.is_ready() {
+                    shard.request_refresh();
+                }
                 request_probes(&agent, &shard.late_agents);
                 probe_late_agents(&agent, &shard.late_agents);
             }

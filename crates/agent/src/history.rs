@@ -1,52 +1,29 @@
 //! Pages through a bank's terminal jobs, merging the shards by time of decision.
 
-use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
+use std::{collections::VecDeque, ops::Range};
 
 use bulwark_messages::ledger_api::{JobBatch, JobRecord, JobScan, JobState};
-use bulwark_types::{ids::Digest, time::Timestamp};
+use bulwark_types::{
+    ids::{Digest, ShardId},
+    time::Timestamp,
+};
 use futures::future::try_join_all;
 
-use crate::{agent::Agent, ledger::LedgerError, shard::Shard};
+use crate::{
+    agent::Agent,
+    cursor::{Cursor, CursorError, ShardHistory},
+    ledger::LedgerError,
+    shard::Shard,
+};
 
-const CURSOR_PREFIX: &str = "v1";
-
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Cursor {
-    /// The last returned sequence number of each shard, in shard order. Missing elements are 0.
-    sequences: Vec<u64>,
-    /// A shard that loses jobs gives their sequence numbers to new ones, which the cursor would skip.
-    /// The first cursor has none, and one of a release without restores has 0.
-    recovery_id: Option<u64>,
-}
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(CURSOR_PREFIX)?;
-        (self.sequences.iter()).try_for_each(|sequence| write!(formatter, "-{sequence}"))?;
-        (self.recovery_id.iter()).try_for_each(|id| write!(formatter, ".{id:016x}"))
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        const ERROR: &str = "expected the next_cursor of an earlier page";
-        let (text, recovery_id) = match text.split_once('.') {
-            Some((text, id)) if id.len() == 16 => {
-                (text, Some(u64::from_str_radix(id, 16).map_err(|_| ERROR)?))
-            }
-            _ => (text, None),
-        };
-        let mut parts = text.split('-');
-        (parts.next().filter(|&prefix| prefix == CURSOR_PREFIX))
-            .and_then(|_| parts.map(|part| part.parse().ok()).collect())
-            .map(|sequences: Vec<u64>| Self {
-                recovery_id: recovery_id.or((!sequences.is_empty()).then_some(0)),
-                sequences,
-            })
-            .ok_or(ERROR)
-    }
+/// Selects the jobs of a page.
+pub struct PageQuery {
+    /// When they were decided.
+    pub period: Range<Timestamp>,
+    pub reference_digest: Option<Digest>,
+    pub limit: usize,
+    /// Whether the page may omit the shards that do not answer.
+    pub allows_partial: bool,
 }
 
 /// Consecutive terminal jobs.
@@ -55,6 +32,8 @@ pub struct Page {
     pub next_cursor: Cursor,
     /// False if no shard had another job when it was read.
     pub has_more: bool,
+    /// `next_cursor` has not advanced in these.
+    pub missing_shards: Vec<ShardId>,
 }
 
 fn get_decided_at(record: &JobRecord) -> Option<Timestamp> {
@@ -66,17 +45,14 @@ fn get_decided_at(record: &JobRecord) -> Option<Timestamp> {
     }
 }
 
-/// Reads up to `limit` jobs after `cursor` that were decided during `period`, and that have any given reference.
+/// Reads the jobs of `query` after `cursor`.
 pub async fn read_page(
     agent: &Agent,
     cursor: Cursor,
-    period: &Range<Timestamp>,
-    reference_digest: Option<Digest>,
-    limit: usize,
+    query: &PageQuery,
 ) -> Result<Page, LedgerError> {
     loop {
-        let read = try_read_page(agent, cursor.clone(), period, reference_digest, limit);
-        if let Some(page) = read.await? {
+        if let Some(page) = try_read_page(agent, cursor.clone(), query).await? {
             return Ok(page);
         }
     }
@@ -86,49 +62,39 @@ pub async fn read_page(
 async fn try_read_page(
     agent: &Agent,
     mut cursor: Cursor,
-    period: &Range<Timestamp>,
-    reference_digest: Option<Digest>,
-    limit: usize,
+    query: &PageQuery,
 ) -> Result<Option<Page>, LedgerError> {
-    let (used_shards, recovery_ids) = agent.shards.fetch_used().await?;
+    let used = agent.shards.fetch_used(query.allows_partial).await?;
     let shards = Vec::from_iter(agent.shards.values());
-    let combine_ids = |shard_count| {
-        let ids = (shards.iter().take(shard_count)).filter_map(|shard| recovery_ids.get(&shard.id));
-        ids.fold(0, |sum, id| sum ^ id)
+    let get_history = |shard: &&Shard| match used.recovery_ids.get(&shard.id) {
+        Some(&recovery_id) => ShardHistory::Known(recovery_id),
+        None if used.errors.contains_key(&shard.id) => ShardHistory::Missing,
+        None => ShardHistory::Unused,
     };
-    if (cursor.recovery_id).is_some_and(|id| id != combine_ids(cursor.sequences.len())) {
-        return Err(LedgerError::HistoryChanged);
-    }
-    // The cursor ends at the last used shard, so the first use of a later one leaves it valid.
-    let last_used = (shards.iter()).rposition(|shard| recovery_ids.contains_key(&shard.id));
-    cursor
-        .sequences
-        .resize(last_used.map_or(0, |index| index + 1), 0);
-    cursor.recovery_id = Some(combine_ids(cursor.sequences.len()));
-    let read_batch = async |(shard, sequence): (&Shard, u64)| match used_shards
-        .iter()
-        .any(|used| used.id == shard.id)
-    {
-        true => {
-            let scan = JobScan {
-                after_sequence: sequence,
-                decided_from: period.start,
-                reference_digest,
-                max_count: limit as u32 + 1,
-            };
-            scan_shard(shard, scan, period.end).await
+    let histories = Vec::from_iter(shards.iter().map(get_history));
+    (cursor.adopt_histories(&histories)).map_err(|error| match error {
+        CursorError::HistoryChanged => LedgerError::HistoryChanged,
+        CursorError::MissingShard(index) => used.errors[&shards[index].id].clone(),
+    })?;
+    let read_batch = async |(shard, after_sequence): (&Shard, u64)| {
+        let scan = JobScan {
+            after_sequence,
+            decided_from: query.period.start,
+            reference_digest: query.reference_digest,
+            max_count: query.limit as u32 + 1,
+        };
+        match used.recovery_ids.contains_key(&shard.id) {
+            true => scan_shard(shard, scan, query.period.end).await,
+            false => Ok(JobBatch::default()),
         }
-        false => Ok(JobBatch::default()),
     };
-    let reads = Vec::from_iter(
-        shards
-            .into_iter()
-            .zip(cursor.sequences.clone())
-            .map(read_batch),
-    );
-    let batches = try_join_all(reads).await?;
-    let is_confirmed = agent.shards.confirm_recovery_ids(&recovery_ids).await?;
-    Ok(is_confirmed.then(|| merge_batches(batches, cursor, period.end, limit)))
+    let positions = shards.into_iter().zip(cursor.sequences.clone());
+    let batches = try_join_all(Vec::from_iter(positions.map(read_batch))).await?;
+    let is_confirmed = (agent.shards.confirm_recovery_ids(&used.recovery_ids)).await?;
+    Ok(is_confirmed.then(|| Page {
+        missing_shards: used.list_missing_ids(),
+        ..merge_batches(batches, cursor, query.period.end, query.limit)
+    }))
 }
 
 /// Continues `scan` until it has `max_count` jobs, or all that were decided before `decided_before`.
@@ -179,23 +145,8 @@ fn merge_batches(
                 records,
                 next_cursor: cursor,
                 has_more: earliest.is_some(),
+                missing_shards: Vec::new(),
             };
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_first_cursor_adopts_any_recovery_id() {
-        for (text, expected) in [
-            ("v1", None),
-            ("v1-25", Some(0)),
-            ("v1-25.0000000000000007", Some(7)),
-        ] {
-            assert_eq!(text.parse::<Cursor>().unwrap().recovery_id, expected);
         }
     }
 }

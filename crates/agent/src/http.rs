@@ -43,6 +43,7 @@ struct SharedSchemas;
 fn build_private_routes() -> ApiRouter {
     OpenApiRouter::new()
         .routes(routes!(checks::submit_check, history::list_checks))
+        .routes(routes!(checks::issue_key))
         .routes(routes!(checks::get_check))
         .routes(routes!(checks::redeliver_callback))
         .routes(routes!(history::export_checks))

@@ -6,7 +6,7 @@ use bulwark_messages::{
     key_lookup::merge_lookups,
     ledger_api::{BankResponse, JobRecord},
 };
-use bulwark_types::{ids::JobId, slot_table::Route};
+use bulwark_types::{ids::JobId, issued_key::DerivedKey, slot_table::Route};
 use futures::future::try_join_all;
 
 use crate::{
@@ -15,19 +15,23 @@ use crate::{
 };
 
 impl Agent {
-    /// Returns the route of the idempotency key from which `key_id` is derived, if this agent knows its owner.
-    pub fn route_key(&self, key_id: JobId) -> Result<Route, LedgerError> {
+    /// Returns the route of `key`, if this agent knows its owner.
+    pub fn route_key(&self, key: DerivedKey) -> Result<Route, LedgerError> {
+        let (record, origin) = (self.get_record(), key.origin.unwrap_or_default());
+        if !origin.is_included_in(&record) {
+            return Err(LedgerError::NewerKey(origin.revision));
+        }
         let get_min_revision = |id| {
             let view = (self.shards.get(id).ok()).and_then(|shard| shard.get_newest_view());
-            view.map_or(0, |view| view.min_slot_revision)
+            (view.map_or(0, |view| view.min_slot_revision)).max(origin.revision)
         };
-        let route = self.get_record().slots.route_key(key_id, get_min_revision);
+        let route = record.slots.route_key(key.id, get_min_revision);
         self.find_job_shard(route.submission_id).map(|_| route)
     }
 
     /// Returns the route that replaces `outdated`, after a shard has answered `Moved` and given its record.
-    pub fn reroute_key(&self, key_id: JobId, outdated: &Route) -> Result<Route, LedgerError> {
-        let route = self.route_key(key_id)?;
+    pub fn reroute_key(&self, key: DerivedKey, outdated: &Route) -> Result<Route, LedgerError> {
+        let route = self.route_key(key)?;
         (route.revision > outdated.revision)
             .then_some(route)
             .ok_or(LedgerError::OutdatedRecord)
@@ -41,7 +45,7 @@ impl Agent {
         let mut lookups = Vec::new();
         for &job_id in job_ids {
             let ledger = &self.find_job_shard(job_id)?.ledger;
-            lookups.push(ledger.find_submission(job_id, route.revision));
+            lookups.push(ledger.fail_if_down(ledger.find_submission(job_id, route.revision)));
         }
         Ok(merge_lookups(try_join_all(lookups).await?))
     }
@@ -56,13 +60,13 @@ impl Agent {
         expect_key_job(response)
     }
 
-    /// Returns the saved job of the idempotency key from which `key_id` is derived, linearizably.
-    pub async fn find_job_by_key(&self, key_id: JobId) -> Result<Option<JobRecord>, LedgerError> {
-        let mut route = self.route_key(key_id)?;
+    /// Returns the saved job of `key`, linearizably.
+    pub async fn find_job_by_key(&self, key: DerivedKey) -> Result<Option<JobRecord>, LedgerError> {
+        let mut route = self.route_key(key)?;
         loop {
             let job_ids = [&route.previous_ids[..], &[route.submission_id]].concat();
             match self.look_up_ids(&job_ids, &route).await? {
-                BankResponse::Moved => route = self.reroute_key(key_id, &route)?,
+                BankResponse::Moved => route = self.reroute_key(key, &route)?,
                 response => return expect_key_job(response),
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! A recovery can take a group's key out of the ledger, and a drained group never registers it again.
 //!
-//! Invariant: the agent stores a group's key before it names that group in a job, and never drops or changes it.
+//! Invariant: the agent stores a group's key before it passes on a receipt of that group, and never drops or changes it.
 
 use std::{
     collections::BTreeMap,
@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use bulwark_messages::ledger_api::{BankResponse, JobRecord, JobState, LedgerResponse};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{GroupId, PublicKey},
@@ -59,6 +60,21 @@ impl KeySet {
         let mut keys = self.records.get_installed_record().group_keys.clone();
         keys.extend(self.keys.lock().iter());
         keys
+    }
+
+    /// Returns whether `response` has a result of a group whose key no shard has named yet.
+    pub fn lacks_key_for(&self, response: &LedgerResponse) -> bool {
+        let lacks_key = |record: &JobRecord| matches!(&record.state, JobState::Completed { result, .. } if !self.keys.lock().contains_key(&result.group));
+        match response {
+            LedgerResponse::Bank(BankResponse::Job(record)) => lacks_key(record),
+            LedgerResponse::Bank(BankResponse::JobBatch(batch)) => {
+                batch.jobs.iter().any(|(_, record)| lacks_key(record))
+            }
+            LedgerResponse::Bank(BankResponse::Callbacks(page)) => {
+                page.callbacks.iter().any(|(_, record)| lacks_key(record))
+            }
+            _ => false,
+        }
     }
 
     /// Stores the `registered_keys` of the groups that have none. The next call repeats a failed write.

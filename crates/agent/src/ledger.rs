@@ -29,10 +29,13 @@ use bulwark_types::{
     policy::PolicySet,
     sibling_register::{SiblingRegister, SiblingWrite},
 };
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use crate::witness::{Witness, WitnessError};
+use crate::{
+    key_set::KeySet,
+    liveness::Liveness,
+    witness::{Witness, WitnessError},
+};
 
 /// Covers a change of leader several times over. A long poll gets its wait on top.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,8 +57,6 @@ pub struct OutcomeLost(pub JobId);
 pub enum LedgerError {
     #[error(transparent)]
     Unanswered(#[from] bulwark_transport::LedgerError),
-    #[error("the shard has answered no request for {REQUEST_TIMEOUT:?}")]
-    Silent,
     #[error("the ledger rejected the request: {0}")]
     Rejected(String),
     #[error("the ledger refused the job, but an earlier attempt may still save it")]
@@ -68,6 +69,10 @@ pub enum LedgerError {
         "a shard has a cluster record that this agent cannot fetch; retry, or install the newest revision"
     )]
     OutdatedRecord,
+    #[error(
+        "the Idempotency-Key was issued under revision {0} of the cluster record, which this agent lacks; retry, or install the newest revision"
+    )]
+    NewerKey(u64),
     #[error("this agent's topology has no shard {0}; install the newest revision")]
     UnknownShard(ShardId),
     #[error(
@@ -177,18 +182,24 @@ fn get_long_poll_timeout(wait_ms: u32) -> Duration {
 pub struct Ledger {
     pub client: LedgerClient,
     witness: Witness,
-    /// When a leader last answered. Heartbeats keep it recent.
-    answered_at: Mutex<Instant>,
+    key_set: Arc<KeySet>,
+    pub liveness: Liveness,
 }
 
 impl Ledger {
-    pub fn connect(network: &Network, shard: ShardId, data_directory: &Path) -> Self {
+    pub fn connect(
+        network: &Network,
+        shard: ShardId,
+        data_directory: &Path,
+        key_set: Arc<KeySet>,
+    ) -> Self {
         let client = LedgerClient::new(network.clone(), shard);
         let witness = Witness::open(&client, shard, data_directory);
         Self {
             client,
             witness,
-            answered_at: Instant::now().into(),
+            key_set,
+            liveness: Liveness::new(Instant::now()),
         }
     }
 
@@ -198,35 +209,47 @@ impl Ledger {
         timeout: Duration,
     ) -> Result<BankResponse, LedgerError> {
         let reply = self.client.request_as_bank(request, timeout).await?;
-        *self.answered_at.lock() = Instant::now();
-        self.witness.persist_entries_for(&reply.response).await?;
+        self.liveness.record_answer(Instant::now());
+        self.persist_evidence(&reply.response).await?;
         expect_bank_response(reply.response)
     }
 
-    /// Waits until no leader has answered for `REQUEST_TIMEOUT`, counted from this call at the earliest.
-    async fn wait_for_silence(&self) {
-        let mut deadline = Instant::now() + REQUEST_TIMEOUT;
-        while Instant::now() < deadline {
-            sleep_until(deadline).await;
-            deadline = *self.answered_at.lock() + REQUEST_TIMEOUT;
+    /// Stores what a restore of the shard could lose of `response`: its entry, and the keys of its receipts.
+    async fn persist_evidence(&self, response: &LedgerResponse) -> Result<(), LedgerError> {
+        if self.key_set.lacks_key_for(response) {
+            let request = self
+                .client
+                .request_as_bank(BankRequest::GetGroupKeys, REQUEST_TIMEOUT);
+            let keys = expect_variant!(expect_bank_response(request.await?.response)?, GroupKeys);
+            self.key_set.add_keys(keys?).await;
+        }
+        Ok(self.witness.persist_entries_for(response).await?)
+    }
+
+    /// Ends `request` once the shard is down, and does not start it meanwhile.
+    pub async fn fail_if_down<T, E: Into<LedgerError>>(
+        &self,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, LedgerError> {
+        tokio::select! {
+            biased;
+            error = self.liveness.wait_for_outage() => Err(error.into()),
+            result = request => result.map_err(Into::into),
         }
     }
 
-    /// The leader holds the call while it collects, for up to the check's timeout. An outage ends it as soon as
-    /// any other call. Sets `had_unknown_outcome` if an attempt without an answer may still save the job.
+    /// The leader holds the call while it collects, for up to the check's timeout.
+    /// Sets `had_unknown_outcome` if an attempt without an answer may still save the job.
     pub async fn submit_check(
         &self,
         submission: Arc<CheckSubmission>,
         had_unknown_outcome: &mut bool,
     ) -> Result<CheckAnswer, LedgerError> {
         let timeout = get_long_poll_timeout(submission.timeout_ms);
-        let reply = tokio::select! {
-            biased;
-            reply = self.client.request_as_bank(BankRequest::SubmitCheck(submission), timeout) => reply?,
-            () = self.wait_for_silence() => return Err(LedgerError::Silent),
-        };
+        let request = BankRequest::SubmitCheck(submission);
+        let reply = (self.fail_if_down(self.client.request_as_bank(request, timeout))).await?;
         *had_unknown_outcome |= reply.had_unknown_outcome;
-        self.witness.persist_entries_for(&reply.response).await?;
+        self.persist_evidence(&reply.response).await?;
         self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response) {
             Ok(BankResponse::Job(record)) => Ok(CheckAnswer::Saved(record.into())),
@@ -256,7 +279,7 @@ impl Ledger {
                 .client
                 .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
             .await?;
-        self.witness.persist_entries_for(&reply.response).await?;
+        self.persist_evidence(&reply.response).await?;
         self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response)?.try_into()? {
             Admission::Overloaded { .. }
@@ -291,7 +314,7 @@ impl Ledger {
             .client
             .request_as_bank(request, REQUEST_TIMEOUT)
             .await?;
-        self.witness.persist_entries_for(&reply.response).await?;
+        self.persist_evidence(&reply.response).await?;
         self.fetch_record_if_moved(&reply.response).await;
         match reply.response {
             LedgerResponse::Bank(response) => Ok(response),
@@ -373,7 +396,7 @@ impl Ledger {
 
     pub async fn get_history_bounds(&self) -> Result<HistoryBounds, LedgerError> {
         let response = self.send_request(BankRequest::GetHistoryBounds, BUDGET_TIMEOUT);
-        expect_variant!(response.await?, HistoryBounds)
+        expect_variant!(self.fail_if_down(response).await?, HistoryBounds)
     }
 
     pub async fn check_contributions(
@@ -384,7 +407,7 @@ impl Ledger {
         let spans = spans.to_vec();
         let request = BankRequest::CheckContributions { submitter, spans };
         let response = self.send_request(request, BUDGET_TIMEOUT);
-        expect_variant!(response.await?, ContributionUses)
+        expect_variant!(self.fail_if_down(response).await?, ContributionUses)
     }
 
     pub async fn report_policies(&self, policies: &PolicySet) -> Result<(), LedgerError> {
@@ -399,7 +422,7 @@ impl Ledger {
 
     pub async fn get_summary(&self) -> Result<ShardSummary, LedgerError> {
         let response = self.send_request(BankRequest::GetShardSummary, REQUEST_TIMEOUT);
-        expect_variant!(response.await?, ShardSummary)
+        expect_variant!(self.fail_if_down(response).await?, ShardSummary)
     }
 
     /// Applies `write` unless it is outdated, and returns the bank's register.
@@ -408,12 +431,12 @@ impl Ledger {
         write: Option<SiblingWrite>,
     ) -> Result<SiblingRegister, LedgerError> {
         let response = self.send_request(BankRequest::SwapSiblingRegister(write), BUDGET_TIMEOUT);
-        expect_variant!(response.await?, SiblingRegister)
+        expect_variant!(self.fail_if_down(response).await?, SiblingRegister)
     }
 
     pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {
         let response = self.send_request(BankRequest::GetGroupKeys, REQUEST_TIMEOUT);
-        expect_variant!(response.await?, GroupKeys)
+        expect_variant!(self.fail_if_down(response).await?, GroupKeys)
     }
 
     pub async fn get_account(&self) -> Result<Account, LedgerError> {

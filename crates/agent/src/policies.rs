@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
 use bulwark_types::{ids::ShardId, policy::Policy};
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
 use crate::{agent::Agent, submit_error::PolicyUnavailable};
@@ -16,12 +16,9 @@ impl Agent {
     /// Returns whether a shard has compared its record with this agent's, waiting briefly for that after a start.
     pub async fn wait_for_policy_versions(&self) -> bool {
         let deadline = Instant::now() + DIRECTORY_TIMEOUT;
-        let views = join_all(
-            self.shards
-                .list_used()
-                .map(|shard| shard.get_view(deadline)),
-        );
-        views.await.iter().any(Option::is_some)
+        let views = (self.shards.list_used()).map(|shard| shard.get_view(deadline));
+        let first_view = FuturesUnordered::from_iter(views).next().await;
+        first_view.flatten().is_some()
     }
 
     /// Returns the version of the policy `name` that new checks use.

@@ -118,9 +118,9 @@ pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result
             update_topology_fault(&agent, &context.readiness);
             (context.readiness)
                 .set_fault("membership", describe_membership_fault(&agent, has_book));
-            let is_ready = |id| agent.shards.get(id).is_ok_and(Shard::is_ready);
-            let are_shards_ready = agent.shards.list_used_ids().into_iter().all(is_ready);
-            (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && are_shards_ready);
+            agent.shards.update_settled_revision();
+            let has_ready_shard = agent.shards.has_ready_owner();
+            (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && has_ready_shard);
         }
     };
     // Otherwise the first load pays for a handshake between each pair of banks.

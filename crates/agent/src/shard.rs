@@ -14,6 +14,7 @@ use bulwark_messages::{
     ledger_api::{Directory, GroupStatus},
     worker_keys::ShardConfiguration,
 };
+use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{BankId, GroupId, SeedTableId, ShardId},
     time::Timestamp,
@@ -50,6 +51,8 @@ pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
     pub min_slot_revision: u64,
+    /// The shard has logged every slot move up to this revision.
+    pub logged_slot_revision: u64,
     pub configuration: Arc<ShardConfiguration>,
     /// Whether the leader has a policy version that is not in force yet.
     pub has_pending_policy: bool,
@@ -76,13 +79,14 @@ pub struct Shard {
     pub late_agents: LateAgents,
     /// For the next heartbeat.
     pub unreported_submissions: Mutex<SubmissionCounts>,
+    records: RecordStore,
     key_set: Arc<KeySet>,
     keys_read_at: Mutex<Option<Instant>>,
     is_ready: AtomicBool,
 }
 
 impl Shard {
-    pub fn new(id: ShardId, ledger: Ledger, key_set: Arc<KeySet>) -> Self {
+    pub fn new(id: ShardId, ledger: Ledger, records: RecordStore, key_set: Arc<KeySet>) -> Self {
         Self {
             id,
             ledger,
@@ -91,6 +95,7 @@ impl Shard {
             credits: CreditPool::default(),
             late_agents: LateAgents::default(),
             unreported_submissions: Mutex::default(),
+            records,
             key_set,
             keys_read_at: Mutex::default(),
             is_ready: AtomicBool::new(false),
@@ -99,11 +104,18 @@ impl Shard {
 
     /// Refreshes the directory forever, and calls `on_refresh` after each attempt.
     pub async fn poll_directory(&self, on_refresh: impl Fn()) {
+        let liveness = &self.ledger.liveness;
+        let gauge = metrics::gauge!("bulwark_agent_is_shard_down", "shard" => self.id.to_string());
         loop {
+            let sent_at = Instant::now();
             let is_ready = self.refresh_directory().await.unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot read the directory");
+                if let LedgerError::Unanswered(error) = error {
+                    liveness.record_failed_probe(sent_at, error);
+                }
                 false
             });
+            gauge.set(u8::from(liveness.is_down()));
             self.is_ready.store(is_ready, Ordering::Relaxed);
             on_refresh();
             let refreshed_at = Instant::now();
@@ -112,10 +124,19 @@ impl Shard {
                 false => SHORT_REFRESH_INTERVAL,
             };
             let wait_for_request = async {
-                self.refresh_requested.notified().await;
+                tokio::select! {
+                    () = self.refresh_requested.notified() => {}
+                    () = self.wait_for_suspicion(), if is_ready => {}
+                }
                 sleep_until(refreshed_at + MIN_REFRESH_INTERVAL).await;
             };
             drop(timeout(interval, wait_for_request).await);
+        }
+    }
+
+    async fn wait_for_suspicion(&self) {
+        while self.is_responsive() {
+            sleep_until(self.ledger.liveness.get_suspicion_time()).await;
         }
     }
 
@@ -149,6 +170,8 @@ impl Shard {
     /// Returns whether the shard has an available group with stock.
     async fn refresh_directory(&self) -> Result<bool, LedgerError> {
         let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
+        // The leader logs the record that a request names before it answers.
+        let logged_slot_revision = self.records.get_record().slots.get_revision();
         let (directory, clock) = self.fetch_directory().await?;
         let configuration = self.fetch_configuration().await?;
         let mut groups = directory.groups;
@@ -166,6 +189,7 @@ impl Shard {
             groups,
             clock,
             min_slot_revision: directory.min_slot_revision,
+            logged_slot_revision,
             configuration,
             has_pending_policy: (directory.policies.values())
                 .any(|policy| !policy.digests.is_empty()),
@@ -176,6 +200,12 @@ impl Shard {
         Ok(is_ready)
     }
 
+    /// Returns whether a leader has answered within the last two heartbeat intervals.
+    pub fn is_responsive(&self) -> bool {
+        Instant::now() < self.ledger.liveness.get_suspicion_time()
+    }
+
+    /// Returns whether the last read of the directory has shown an available group with stock.
     pub fn is_ready(&self) -> bool {
         self.is_ready.load(Ordering::Relaxed)
     }

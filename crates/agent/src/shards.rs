@@ -9,18 +9,35 @@ use std::{
 
 use bulwark_transport::{Network, RecordStore};
 use bulwark_types::{ids::MAX_ADDED_SHARD, ids::ShardId, topology::Topology};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::{
     key_set::KeySet,
     ledger::{Ledger, LedgerError},
+    settled_revision::SettledRevision,
     shard::Shard,
 };
+
+/// The used shards, as one read of a bank's whole history finds them.
+#[derive(Default)]
+pub struct UsedShards {
+    /// For each shard that has answered, a value that changes whenever it may have lost jobs.
+    pub recovery_ids: BTreeMap<ShardId, u64>,
+    /// The others, with the cause.
+    pub errors: BTreeMap<ShardId, LedgerError>,
+}
+
+impl UsedShards {
+    pub fn list_missing_ids(&self) -> Vec<ShardId> {
+        self.errors.keys().copied().collect()
+    }
+}
 
 /// A shard is *used* if it can have jobs: the slot table gives it keys, or has done so.
 pub struct Shards {
     data_directory: PathBuf,
     pub key_set: Arc<KeySet>,
+    pub settled_revision: SettledRevision,
     /// Every number that a shard can have, so that a reference outlives the addition of another shard.
     slots: BTreeMap<ShardId, OnceLock<Box<Shard>>>,
     records: RecordStore,
@@ -32,6 +49,7 @@ impl Shards {
         let shards = Self {
             data_directory: data_directory.into(),
             key_set: KeySet::load(data_directory, network.get_records().clone()).into(),
+            settled_revision: SettledRevision::load(data_directory),
             slots: ids.map(|id| (id, OnceLock::new())).collect(),
             records: network.get_records().clone(),
         };
@@ -45,7 +63,8 @@ impl Shards {
             slot.get_or_init(|| {
                 Shard::new(
                     id,
-                    Ledger::connect(network, id, &self.data_directory),
+                    Ledger::connect(network, id, &self.data_directory, self.key_set.clone()),
+                    self.records.clone(),
                     self.key_set.clone(),
                 )
                 .into()
@@ -73,25 +92,51 @@ impl Shards {
         (self.list_used_ids().into_iter()).filter_map(|id| self.get(id).ok())
     }
 
-    /// Returns every shard that has acknowledged a job before this call, in ascending order, and for
-    /// each a value that changes whenever it may have lost jobs.
-    pub async fn fetch_used(&self) -> Result<(Vec<&Shard>, BTreeMap<ShardId, u64>), LedgerError> {
+    /// Returns whether a shard that owns keys is ready.
+    pub fn has_ready_owner(&self) -> bool {
+        let mut owners = self.records.get_record().slots.list_owners().into_iter();
+        owners.any(|id| self.get(id).is_ok_and(Shard::is_ready))
+    }
+
+    /// Raises `settled_revision` to what the newest directories show.
+    pub fn update_settled_revision(&self) {
+        let revisions = self.list_used_ids().into_iter().map(|id| {
+            let view = self.get(id).ok().and_then(Shard::get_newest_view);
+            view.map_or(0, |view| view.logged_slot_revision)
+        });
+        (self.settled_revision).raise_revision(revisions.min().unwrap_or(0));
+    }
+
+    /// Returns every shard that has acknowledged a job before this call. With `allows_partial`, one answer suffices.
+    pub async fn fetch_used(&self, allows_partial: bool) -> Result<UsedShards, LedgerError> {
         loop {
             let slots = &self.records.get_record().slots;
-            let ids = slots.list_used_shards();
-            let shards = (ids.iter().map(|&id| self.get(id))).collect::<Result<Vec<_>, _>>()?;
+            let shards = (slots.list_used_shards().into_iter().map(|id| self.get(id)))
+                .collect::<Result<Vec<_>, _>>()?;
             let reads = Vec::from_iter(shards.iter().map(|shard| shard.ledger.get_summary()));
-            let summaries = try_join_all(reads).await?;
-            // A new owner has a job only after a previous one has logged the move.
-            let revision = slots.get_revision();
-            let Some(index) =
-                (summaries.iter()).position(|summary| summary.slot_revision > revision)
-            else {
-                let recovery_ids = summaries.iter().map(|summary| summary.recovery_id);
-                return Ok((shards, ids.into_iter().zip(recovery_ids).collect()));
+            let (mut used, mut newer_shard) = (UsedShards::default(), None);
+            for (shard, result) in shards.into_iter().zip(join_all(reads).await) {
+                match result {
+                    Ok(summary) => {
+                        used.recovery_ids.insert(shard.id, summary.recovery_id);
+                        // A new owner has a job only after a previous one has logged the move.
+                        if summary.slot_revision > slots.get_revision() {
+                            newer_shard = Some(shard);
+                        }
+                    }
+                    Err(error) => drop(used.errors.insert(shard.id, error)),
+                }
+            }
+            if (!allows_partial || used.recovery_ids.is_empty())
+                && let Some((_, error)) = used.errors.pop_first()
+            {
+                return Err(error);
+            }
+            let Some(shard) = newer_shard else {
+                return Ok(used);
             };
-            shards[index].ledger.client.exchange_records().await;
-            if self.records.get_record().slots.get_revision() == revision {
+            shard.ledger.client.exchange_records().await;
+            if self.records.get_record().slots.get_revision() == slots.get_revision() {
                 return Err(LedgerError::OutdatedRecord);
             }
         }

@@ -19,6 +19,7 @@ use bulwark_types::{
     record::MemberRole,
     slot_table::Route,
 };
+use futures::FutureExt;
 use tokio::time::Instant;
 
 use crate::{
@@ -114,7 +115,11 @@ impl Submission {
     }
 
     async fn get_view(&self, shard: &Shard) -> Result<Arc<ShardView>, SubmitError> {
-        (shard.get_view(self.arrived_at + DIRECTORY_TIMEOUT).await)
+        let view = shard.get_view(self.arrived_at + DIRECTORY_TIMEOUT);
+        (shard
+            .ledger
+            .fail_if_down(view.map(Ok::<_, LedgerError>))
+            .await?)
             .ok_or_else(|| SubmitError::Unknown(format!("shard {} has not answered", shard.id)))
     }
 

@@ -94,6 +94,7 @@ fn build_heartbeat_response(
     reserved_time_ms: Option<u32>,
 ) -> HeartbeatResponse {
     HeartbeatResponse {
+        lacks_available_group: false,
         late_agents: Vec::new(),
         credits: Credits {
             available_cost,

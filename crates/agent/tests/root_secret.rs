@@ -95,6 +95,21 @@ fn build_job(world: &TestWorld, digits: &str, kind: JobKind, deadline: Timestamp
     }
 }
 
+/// The directory has only groups 0 and 1, as one that is older than a group's registration.
+#[tokio::test]
+async fn key_of_a_new_group_is_stored_before_its_first_receipt_leaves() {
+    let mut world = TestWorld::start_with_history(build_history("1")).await;
+    let mut job = build_job(&world, "1", Failure, LATER_DEADLINE);
+    if let JobState::Completed { result, .. } = &mut job.state {
+        result.group = GroupId(2);
+    }
+    assert!(is_check_submitted(&mut world, &[job]).await);
+    let keys: Value =
+        serde_json::from_slice(&fs::read(world.get_data_directory().join("jwks.json")).unwrap())
+            .unwrap();
+    assert_eq!(keys["keys"].as_array().unwrap().len(), 3);
+}
+
 /// Answers as a shard whose terminal jobs are `jobs`, and in which no key has a job.
 fn answer_request(jobs: &[JobRecord], request: &BankRequest) -> BankResponse {
     match request {

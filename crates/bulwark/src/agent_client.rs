@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use bulwark_agent::is_valid_token;
 use bulwark_deploy::{BankManifest, ClusterManifest, MANIFEST_FILE, build_http_client, files};
-use bulwark_messages::document::{DEFAULT_TIMEOUT_MS, JobDocument};
+use bulwark_messages::{
+    document::{DEFAULT_TIMEOUT_MS, JobDocument},
+    issued_key::IssuedKey,
+};
 use bulwark_node::agent_config::SecretString;
 use bulwark_types::ids::{BankId, JobId};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -147,6 +150,15 @@ impl AgentClient {
             self.http.get(format!("{base_url}{path}"))
         })
         .await
+    }
+
+    /// Returns a new idempotency key that belongs to a healthy shard.
+    pub async fn fetch_new_key(&self) -> anyhow::Result<String> {
+        let response = self.send_request(Effect::ReadOnly, Duration::ZERO, |base_url| {
+            self.http.post(format!("{base_url}/v1/idempotency-keys"))
+        });
+        let IssuedKey { idempotency_key } = response.await?;
+        Ok(idempotency_key)
     }
 
     pub async fn submit_check(

@@ -30,7 +30,7 @@ pub struct SubmitArguments {
     /// The body of POST /v1/checks, or - for standard input.
     #[arg(value_name = "REQUEST.json")]
     request_file: PathBuf,
-    /// Repeating a key returns the same job [default: a random key].
+    /// Repeating a key returns the same job [default: a new key from the agent].
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// Waits for the terminal state.
@@ -72,8 +72,10 @@ pub async fn submit_check(arguments: SubmitArguments) -> anyhow::Result<ExitCode
     let client = arguments.agent.build_client()?;
     // The agent gets the text as it is, since a map would drop a repeated member.
     let request: Box<RawValue> = read_input(&arguments.request_file)?;
-    let key =
-        (arguments.idempotency_key).unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+    let key = match arguments.idempotency_key {
+        Some(key) => key,
+        None => (client.fetch_new_key().await).context("nothing was submitted")?,
+    };
     let mut document = (client.submit_check(&key, &request).await)
         .with_context(|| format!("the submission with --idempotency-key {key} failed"))?;
     if arguments.wait {

@@ -387,3 +387,35 @@ async fn parts_of_a_running_cluster_merge_into_one_report() {
         assert_eq!(report["per_role"]["worker"]["measured_count"], 5);
     }
 }
+
+/// Runs checks with issued keys while `targets` of the second shard have the fault `action`, from 2 s to the end.
+fn assert_issued_keys_avoid_the_shard(action: &str, targets: [String; 5]) {
+    let faults = targets.map(|target| json!({"at_ms": 2000, "action": action, "target": target}));
+    let options = "--shards 2 --issued-keys --consortium-wide";
+    let report = run_bench_with_options(9, "6000", &faults, options);
+    let seconds = report["per_second"].as_array().expect("it is a list");
+    let sum_counts = |member| {
+        seconds[5..]
+            .iter()
+            .map(|counts| get_count(counts, member))
+            .sum::<u64>()
+    };
+    assert!(sum_counts("offered_count") > 0);
+    assert_eq!(sum_counts("on_time_count"), sum_counts("offered_count"));
+}
+
+#[test]
+fn issued_keys_avoid_a_paused_shard() {
+    assert_issued_keys_avoid_the_shard(
+        "pause",
+        [0, 1, 2, 3, 4].map(|index| format!("ledger:1:{index}")),
+    );
+}
+
+#[test]
+fn issued_keys_avoid_a_shard_without_a_group() {
+    assert_issued_keys_avoid_the_shard(
+        "kill",
+        [0, 1, 2, 3, 4].map(|index| format!("worker:1:{index}")),
+    );
+}

@@ -73,6 +73,9 @@ pub struct BenchArguments {
     /// Share of the jobs that also get status reads, a long poll and a repeated submission
     #[arg(long, value_name = "PERCENT", default_value_t = 2, value_parser = value_parser!(u8).range(0..=100))]
     pub(crate) read_percent: u8,
+    /// Get each job's idempotency key from POST /v1/idempotency-keys, which counts toward its latency
+    #[arg(long)]
+    pub(crate) issued_keys: bool,
 
     /// Inject the faults of this JSON Lines schedule
     #[arg(long, value_name = "FILE")]

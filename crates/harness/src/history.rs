@@ -16,6 +16,8 @@ use crate::{json_lines::write_records, trace::TraceEntry};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Operation {
+    /// `POST /v1/idempotency-keys`.
+    IssueKey,
     /// `POST /v1/checks`.
     Submit,
     /// `GET /v1/checks/{job_id}`.
@@ -105,6 +107,7 @@ pub(crate) struct AccountRead {
 #[derive(Clone)]
 pub(crate) struct JobHistory {
     pub entry: TraceEntry,
+    pub issued_key: Option<String>,
     pub exchanges: Vec<Exchange>,
 }
 
@@ -168,7 +171,9 @@ impl History {
             "received_ms": convert_to_ms(exchange.received_us),
         });
         if exchange.operation == Operation::Submit {
-            record["idempotency_key"] = json!(format_idempotency_key(self.start_time, job_index));
+            let key = (self.jobs[job_index].issued_key.clone())
+                .unwrap_or_else(|| format_idempotency_key(self.start_time, job_index));
+            record["idempotency_key"] = json!(key);
             record["request"] = json!(entry.build_request());
         }
         match &exchange.response {

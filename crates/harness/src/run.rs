@@ -53,6 +53,7 @@ pub(crate) struct Run {
     /// `None` starts as soon as possible.
     pub start_time: Option<Timestamp>,
     pub read_percent: u8,
+    pub uses_issued_keys: bool,
     pub webhook_listener: TcpListener,
     pub usage: UsageMonitor,
     pub injector: Option<Injector>,
@@ -92,6 +93,7 @@ impl Run {
             client,
             self.input.entries,
             self.read_percent,
+            self.uses_issued_keys,
             initial_accounts,
         ));
         let _server = AbortOnDropHandle::new(tokio::spawn(

@@ -126,6 +126,7 @@ pub(crate) async fn run_on_new_cluster(
         seed,
         start_time: None,
         read_percent: arguments.read_percent,
+        uses_issued_keys: arguments.issued_keys,
         webhook_listener,
         injector: Some(injector),
         history_file,
@@ -183,6 +184,7 @@ pub(crate) async fn run_on_running_cluster(
             .start_at
             .map(|seconds| Timestamp(u64::from(seconds) * 1000)),
         read_percent: arguments.read_percent,
+        uses_issued_keys: arguments.issued_keys,
         webhook_listener: bind_webhook_port(
             remote
                 .webhook_port

@@ -285,6 +285,13 @@ impl Siblings {
         !self.links.is_empty() && self.links.values().all(is_responsive)
     }
 
+    /// Returns whether each shard has answered or failed.
+    pub fn has_tried_all_shards(&self) -> bool {
+        !self.shards.is_empty()
+            && (self.shards.iter())
+                .all(|(shard, state)| state.is_some() || self.failed_shards.contains(shard))
+    }
+
     pub fn has_read_all_shards(&self) -> bool {
         !self.shards.is_empty() && self.shards.values().all(Option::is_some)
     }

@@ -81,6 +81,8 @@ pub struct Demand {
 pub struct HeartbeatResponse {
     /// The agents that are silent or slow, each with a lower bound on its delay in milliseconds.
     pub late_agents: Vec<(AgentId, u32)>,
+    /// Whether the shard's directory would show no available group.
+    pub lacks_available_group: bool,
     /// The agent's credits, which replace its earlier ones.
     pub credits: Credits,
 }

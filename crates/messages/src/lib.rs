@@ -6,6 +6,7 @@ pub mod batch_api;
 mod contribution_failure;
 pub mod document;
 pub mod heartbeat;
+pub mod issued_key;
 pub mod key_lookup;
 pub mod lease_api;
 pub mod ledger_api;

@@ -9,6 +9,7 @@ mod book_claim;
 pub mod borrower_id;
 pub mod config;
 pub mod ids;
+pub mod issued_key;
 pub mod job;
 pub mod keys;
 pub mod options;

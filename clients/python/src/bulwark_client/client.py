@@ -94,7 +94,7 @@ class Client:
     def submit_check(
         self,
         *,
-        idempotency_key: str,
+        idempotency_key: str | None = None,
         borrower_id: str,
         co_borrower_ids: Sequence[str] = (),
         contributors: Sequence[str] | None = None,
@@ -112,7 +112,12 @@ class Client:
         `missing_contributors` and is not approved. `reference` is the bank's own name for the
         check, which no other bank and no replica can read. `co_borrower_ids` makes the check a
         joint one, and `hold` makes every other check count the application.
+
+        Without `idempotency_key`, the call uses one from `issue_idempotency_key`. An exception
+        has it, and a repeat of the call must pass it.
         """
+        if idempotency_key is None:
+            idempotency_key = self.issue_idempotency_key()
         _validate_header_value("idempotency_key", idempotency_key)
         if isinstance(co_borrower_ids, str):
             raise InvalidArgumentError("co_borrower_ids must be a list of IDs, not a str")
@@ -134,10 +139,19 @@ class Client:
         wait_ms = _DEFAULT_TIMEOUT_MS
         if isinstance(timeout_ms, int) and 0 < timeout_ms <= _MAX_TIMEOUT_MS:
             wait_ms = timeout_ms
-        document = self._request(
-            "POST", "/v1/checks", json=body, headers=headers, wait_seconds=wait_ms / 1000
-        )
+        try:
+            document = self._request(
+                "POST", "/v1/checks", json=body, headers=headers, wait_seconds=wait_ms / 1000
+            )
+        except BulwarkError as error:
+            error.idempotency_key = idempotency_key
+            raise
         return Job.from_document(document)
+
+    def issue_idempotency_key(self) -> str:
+        """Returns a new key that belongs to a healthy shard. The agent stores nothing."""
+        key: str = self._request("POST", "/v1/idempotency-keys")["idempotency_key"]
+        return key
 
     def get_job(self, job_id: str, *, wait_ms: int = 0) -> Job:
         """Returns a job, after waiting up to `wait_ms` for its terminal state."""
@@ -184,9 +198,12 @@ class Client:
         """Asks for a terminal job's callback again."""
         return Job.from_document(self._request("POST", f"{_get_job_path(job_id)}/redeliver"))
 
-    def get_account(self) -> Account:
-        """Returns the bank's fee totals."""
-        return Account(**select_fields(Account, self._request("GET", "/v1/account")))
+    def get_account(self, *, allow_partial: bool = False) -> Account:
+        """Returns the bank's fee totals. With `allow_partial`, they omit shards that are down."""
+        parameters = {"allow_partial": True} if allow_partial else {}
+        document = self._request("GET", "/v1/account", params=parameters)
+        document["missing_shards"] = tuple(document.get("missing_shards", ()))
+        return Account(**select_fields(Account, document))
 
     def get_statement(
         self, *, decided_from: datetime | None = None, decided_before: datetime | None = None

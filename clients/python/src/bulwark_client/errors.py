@@ -7,6 +7,9 @@ from typing import Any
 class BulwarkError(Exception):
     """The base class of this package's exceptions."""
 
+    idempotency_key: str | None = None
+    """The key that `submit_check` has sent, if it has sent one. A repeat must pass it."""
+
 
 class ApiError(BulwarkError):
     """The agent answered with a 4xx status. The request saved and charged nothing."""

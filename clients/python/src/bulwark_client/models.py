@@ -1,6 +1,6 @@
 """The documents of the HTTP API. Amounts are integer cents."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from datetime import date, datetime
 from typing import Any, Literal, Self, TypeVar
@@ -73,6 +73,8 @@ class Account:
     refunded_cents: int
     recovery_id: str | None = None
     """Appears or changes when a shard is restored or forcibly recovered, and may have lost jobs."""
+    missing_shards: Sequence[int] = ()
+    """With `allow_partial`, the shards whose fees the totals lack."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -11,11 +11,13 @@ use axum::{
 };
 use bulwark_messages::{
     document::{CheckRequest, JobDocument},
+    issued_key::IssuedKey,
     ledger_api::JobRecord,
 };
 use bulwark_types::{
     TIMEOUT_RANGE_MS,
     ids::{Digest, JobId},
+    issued_key::DerivedKey,
 };
 use serde::Deserialize;
 use tokio::time::Instant;
@@ -102,17 +104,17 @@ pub async fn submit_check(
 ) -> Result<impl IntoResponse, Problem> {
     let arrived_at = Instant::now();
     let request = read_json::<CheckRequest>(body).await?;
-    let job_id = resolve_job_id(&agent, get_idempotency_key(&headers)?).await?;
+    let key = resolve_key(&agent, get_idempotency_key(&headers)?).await?;
     let (secret, canonical_request) = (agent.get_secret(), encode_canonically(&request));
-    let digest = secret.derive_request_digest(job_id, &canonical_request);
+    let digest = secret.derive_request_digest(key.id, &canonical_request);
     // The job may have been saved under another version of the root secret.
     let is_repeated = |record: &JobRecord| {
-        let digests = secret.list_request_digests(job_id, &canonical_request);
+        let digests = secret.list_request_digests(key.id, &canonical_request);
         digests.contains(&record.header.request_digest)
     };
     let record = match Check::new(request, &agent.get_topology(), &agent.get_record()) {
-        Ok(check) => match submit_to_owner(&agent, job_id, digest, check, arrived_at).await {
-            Err(error @ SubmitError::Conflict) => match agent.find_job_by_key(job_id).await? {
+        Ok(check) => match submit_to_owner(&agent, key, digest, check, arrived_at).await {
+            Err(error @ SubmitError::Conflict) => match agent.find_job_by_key(key).await? {
                 Some(record) if is_repeated(&record) => Ok(record),
                 Some(_) => Err(error),
                 None => Err(SubmitError::Unknown(
@@ -123,7 +125,7 @@ pub async fn submit_check(
         },
         // The job may have been saved under another revision or release, or with another `timeout_ms`.
         Err(error) => {
-            let record = agent.find_job_by_key(job_id).await?;
+            let record = agent.find_job_by_key(key).await?;
             record.filter(is_repeated).ok_or(error)?
         }
     };
@@ -133,45 +135,69 @@ pub async fn submit_check(
     Ok((StatusCode::ACCEPTED, location, Json(document)))
 }
 
-/// Submits `check` to the shard that owns the idempotency key from which `job_id` is derived.
+/// Submits `check` to the shard that owns `key`.
 async fn submit_to_owner(
     agent: &Arc<Agent>,
-    job_id: JobId,
+    key: DerivedKey,
     digest: Digest,
     check: Check,
     arrived_at: Instant,
 ) -> Result<JobRecord, SubmitError> {
-    let mut route = agent.route_key(job_id)?;
+    let mut route = agent.route_key(key)?;
     loop {
         match submission::submit_check(agent, &route, digest, check.clone(), arrived_at).await {
-            Err(SubmitError::Moved) => route = agent.reroute_key(job_id, &route)?,
+            Err(SubmitError::Moved) => route = agent.reroute_key(key, &route)?,
             result => return result,
         }
     }
 }
 
-/// Returns the submission ID of the canonical `key`, unless an earlier release saved a job under another spelling.
-pub(super) async fn resolve_job_id(agent: &Agent, key: &[u8]) -> Result<JobId, Problem> {
+/// Derives the canonical form of `key`, unless an earlier release saved a job under another spelling.
+pub(super) async fn resolve_key(agent: &Agent, key: &[u8]) -> Result<DerivedKey, Problem> {
+    let derive_key = |key: &[u8]| DerivedKey::new(&agent.get_secret(), key);
     let (canonical_key, spellings) = canonicalize_key(key);
-    let job_id = agent.get_secret().derive_job_id(&canonical_key);
-    let submission_id = agent.route_key(job_id)?.submission_id;
+    let key = derive_key(&canonical_key);
+    let repeated_key = find_repeated_key(&canonical_key).map(|key| derive_key(&key));
+    // No earlier release has seen an issued key, whose other spellings can belong to a shard that is down.
+    let issued_key = Some(repeated_key.unwrap_or(key)).filter(DerivedKey::is_issued);
+    let submission_id = agent.route_key(issued_key.unwrap_or(key))?.submission_id;
     agent.wait_for_verified_secret(submission_id).await?;
-    for spelling in spellings {
-        let job_id = agent.get_secret().derive_job_id(&spelling);
+    if let Some(key) = issued_key {
+        return Ok(key);
+    }
+    for key in spellings.iter().map(|spelling| derive_key(spelling)) {
         // A later release's job belongs to another key, whose canonical form is this spelling.
-        if (agent.find_job_by_key(job_id).await?)
-            .is_some_and(|record| !record.header.has_unique_id())
+        if (agent.find_job_by_key(key).await?).is_some_and(|record| !record.header.has_unique_id())
         {
-            return Ok(job_id);
+            return Ok(key);
         }
     }
-    match find_repeated_key(&canonical_key) {
+    match repeated_key {
         // Release 1ae7cd0 took the whole list for a key.
-        Some(key) if agent.find_job_by_key(job_id).await?.is_none() => {
-            Ok(agent.get_secret().derive_job_id(&key))
-        }
-        _ => Ok(job_id),
+        Some(repeated_key) if agent.find_job_by_key(key).await?.is_none() => Ok(repeated_key),
+        _ => Ok(key),
     }
+}
+
+/// Returns a new idempotency key that belongs to a healthy shard.
+///
+/// The request stores nothing. Never replace a key that a submission has sent: its job may be saved.
+#[utoipa::path(
+    post,
+    path = "/v1/idempotency-keys",
+    tag = "checks",
+    responses(
+        (status = 200, body = IssuedKey, description = "The key."),
+        (status = 503, description = "Every shard is down."),
+    )
+)]
+pub async fn issue_key(State(agent): State<Arc<Agent>>) -> Result<Json<IssuedKey>, Problem> {
+    agent.secret_evidence.check_secret()?;
+    let idempotency_key = agent.issue_key().ok_or_else(|| {
+        let detail = "every shard that a new key would need is down";
+        Problem::new(ProblemCode::Unavailable, detail)
+    })?;
+    Ok(Json(IssuedKey { idempotency_key }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -201,14 +227,19 @@ pub async fn get_check(
     Identifier(job_id): Identifier<JobId>,
     Parameters(parameters): Parameters<WaitParameters>,
 ) -> Result<Json<JobDocument>, Problem> {
-    let shard = agent.find_job_shard(job_id)?;
+    let ledger = &agent.find_job_shard(job_id)?.ledger;
     let wait_ms = parameters.wait_ms.min(*TIMEOUT_RANGE_MS.end());
     // A new leader starts the wait afresh, so the agent times it too.
     let timeout = Duration::from_millis(wait_ms.into()) + LONG_POLL_GRACE_PERIOD;
-    let long_poll = tokio::time::timeout(timeout, shard.ledger.get_job(job_id, wait_ms));
-    let record = match agent.shutdown.run_until_cancelled(long_poll).await {
+    let long_poll = tokio::time::timeout(timeout, ledger.get_job(job_id, wait_ms));
+    // Only a caller that has asked to wait also waits for the end of an outage.
+    let result = match wait_ms {
+        0 => None,
+        _ => agent.shutdown.run_until_cancelled(long_poll).await,
+    };
+    let record = match result {
         Some(Ok(result)) => result?,
-        _ => shard.ledger.get_job(job_id, 0).await?,
+        _ => ledger.fail_if_down(ledger.get_job(job_id, 0)).await?,
     };
     build_found_document(&agent, record).map(Json)
 }
@@ -231,7 +262,8 @@ pub async fn redeliver_callback(
     Identifier(job_id): Identifier<JobId>,
 ) -> Result<impl IntoResponse, Problem> {
     let ledger = &agent.find_job_shard(job_id)?.ledger;
-    let document = build_found_document(&agent, ledger.get_job(job_id, 0).await?)?;
+    let record = ledger.fail_if_down(ledger.get_job(job_id, 0)).await?;
+    let document = build_found_document(&agent, record)?;
     if !document.state.is_terminal() {
         let detail = "the job is not terminal; its first callback is still to come";
         return Err(Problem::new(ProblemCode::JobNotTerminal, detail));

@@ -6,21 +6,23 @@ use axum::{Json, body::Body, extract::State};
 use bulwark_contributor::BorrowerHasher;
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_types::{
-    ids::{BankId, Digest},
+    ids::{BankId, Digest, ShardId},
     policy::{Policy, PolicyFile},
     receipt::Jwks,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    extract::{Identifier, read_json},
+    extract::{Identifier, OutageParameters, Parameters, read_json},
     problem::{Problem, ProblemCode},
 };
 use crate::agent::Agent;
 
 /// Returns the public key of every group that the cluster has ever had.
+///
+/// For a shard that is down, those are the keys that this agent has stored.
 #[utoipa::path(
     get,
     path = "/.well-known/jwks.json",
@@ -36,8 +38,11 @@ pub async fn get_jwks(State(agent): State<Arc<Agent>>) -> Result<Json<Jwks>, Pro
     let shards =
         (agent.shards.values()).filter(|shard| shard.is_ready() || used_ids.contains(&shard.id));
     let reads = Vec::from_iter(shards.map(|shard| shard.fetch_missing_keys(&topology)));
-    try_join_all(reads).await?;
-    Ok(Json(Jwks::new(agent.shards.key_set.get_keys())))
+    let error = join_all(reads).await.into_iter().find_map(Result::err);
+    match (agent.shards.key_set.get_keys(), error) {
+        (keys, Some(error)) if keys.is_empty() => Err(error.into()),
+        (keys, _) => Ok(Json(Jwks::new(keys))),
+    }
 }
 
 /// The consortium's members.
@@ -194,6 +199,10 @@ pub struct AccountDocument {
     /// Appears or changes when a shard is restored or forcibly recovered, and so may have lost jobs and fees.
     #[serde(skip_serializing_if = "Option::is_none")]
     recovery_id: Option<String>,
+    /// With `allow_partial`, the shards whose fees the totals lack. While there is one, `recovery_id` is omitted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u16>>)]
+    missing_shards: Option<Vec<ShardId>>,
 }
 
 /// Returns this bank's fee totals over all shards.
@@ -201,22 +210,26 @@ pub struct AccountDocument {
     get,
     path = "/v1/account",
     tag = "fees",
+    params(OutageParameters),
     responses((status = 200, body = AccountDocument, description = "The totals."))
 )]
 pub async fn get_account(
     State(agent): State<Arc<Agent>>,
+    Parameters(OutageParameters { allow_partial }): Parameters<OutageParameters>,
 ) -> Result<Json<AccountDocument>, Problem> {
-    let (accounts, recovery_ids) = loop {
-        let (shards, recovery_ids) = agent.shards.fetch_used().await?;
-        let reads = shards.into_iter().map(|shard| shard.ledger.get_account());
-        let accounts = try_join_all(reads).await?;
-        if agent.shards.confirm_recovery_ids(&recovery_ids).await? {
-            break (accounts, recovery_ids);
+    let (accounts, used) = loop {
+        let used = agent.shards.fetch_used(allow_partial).await?;
+        let reads = (used.recovery_ids.keys()).map(|id| agent.shards[id].ledger.get_account());
+        let accounts = try_join_all(Vec::from_iter(reads)).await?;
+        if (agent.shards.confirm_recovery_ids(&used.recovery_ids)).await? {
+            break (accounts, used);
         }
     };
-    let recovery_id = recovery_ids.values().fold(0, |sum, id| sum ^ id);
+    let recovery_id = used.recovery_ids.values().fold(0, |sum, id| sum ^ id);
     let mut total = AccountDocument {
-        recovery_id: (recovery_id != 0).then(|| format!("{recovery_id:016x}")),
+        recovery_id: (recovery_id != 0 && used.errors.is_empty())
+            .then(|| format!("{recovery_id:016x}")),
+        missing_shards: allow_partial.then(|| used.list_missing_ids()),
         ..AccountDocument::default()
     };
     for account in accounts {

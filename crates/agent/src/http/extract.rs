@@ -9,7 +9,8 @@ use axum::{
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
+use utoipa::IntoParams;
 
 use super::problem::{Problem, ProblemCode};
 use crate::validation::FieldError;
@@ -32,6 +33,15 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> 
             .map(|Query(parameters)| Self(parameters))
             .map_err(|error| Problem::new(ProblemCode::MalformedRequest, error.body_text()))
     }
+}
+
+/// Selects what a read of all shards does about one that is down.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OutageParameters {
+    /// Omit the shards that do not answer, and name them in `missing_shards`. Otherwise the status is 503.
+    #[serde(default)]
+    pub allow_partial: bool,
 }
 
 /// The path's only parameter. A malformed one names no resource.

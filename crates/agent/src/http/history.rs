@@ -11,19 +11,26 @@ use axum::{
 };
 use bulwark_journal::format_date;
 use bulwark_messages::document::{FeeState, JobDocument};
-use bulwark_types::time::{Timestamp, deserialize_bound};
+use bulwark_types::{
+    ids::ShardId,
+    time::{Timestamp, deserialize_bound},
+};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    checks::{build_document, build_key_document, resolve_job_id},
-    extract::{MAX_IDEMPOTENCY_KEY_LENGTH, Parameters, find_parameter_bytes, has_key_length},
+    checks::{build_document, build_key_document, resolve_key},
+    extract::{
+        MAX_IDEMPOTENCY_KEY_LENGTH, OutageParameters, Parameters, find_parameter_bytes,
+        has_key_length,
+    },
     problem::{Problem, ProblemCode},
 };
 use crate::{
     agent::Agent,
-    history::{Cursor, Page, read_page},
+    cursor::Cursor,
+    history::{Page, PageQuery, read_page},
     ledger::LedgerError,
     validation::{FieldError, check_reference},
 };
@@ -53,7 +60,7 @@ impl PeriodParameters {
 #[into_params(parameter_in = Query)]
 pub struct PageParameters {
     /// The `next_cursor` of the previous page.
-    #[param(pattern = "^v1(-[0-9]{1,19})*([.][0-9a-f]{16})?$")]
+    #[param(pattern = "^v1(-[0-9]{1,19})*([.]([0-9a-f]{16}|x))*$")]
     cursor: Option<String>,
     /// The most jobs in the page.
     #[param(minimum = 1, maximum = 500, default = 100)]
@@ -75,6 +82,10 @@ pub struct JobPage {
     next_cursor: String,
     /// Whether another page follows now.
     has_more: bool,
+    /// With `allow_partial`, the shards whose jobs the page lacks. A later page has them, after newer jobs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u16>>)]
+    missing_shards: Option<Vec<ShardId>>,
 }
 
 fn build_documents(agent: &Agent, page: &Page) -> Result<Vec<JobDocument>, Problem> {
@@ -91,7 +102,7 @@ fn build_documents(agent: &Agent, page: &Page) -> Result<Vec<JobDocument>, Probl
     get,
     path = "/v1/checks",
     tag = "checks",
-    params(PageParameters, PeriodParameters),
+    params(PageParameters, PeriodParameters, OutageParameters),
     responses(
         (status = 200, body = JobPage, description = "One page."),
         (status = 400, description = "A parameter is malformed."),
@@ -103,6 +114,7 @@ pub async fn list_checks(
     uri: Uri,
     Parameters(paging): Parameters<PageParameters>,
     Parameters(period): Parameters<PeriodParameters>,
+    Parameters(OutageParameters { allow_partial }): Parameters<OutageParameters>,
 ) -> Result<Json<JobPage>, Problem> {
     let reject = |field, cause: &str| {
         Problem::from_field(ProblemCode::MalformedRequest, FieldError::new(field, cause))
@@ -110,6 +122,7 @@ pub async fn list_checks(
     if let Some(key) = (paging.idempotency_key).and(find_parameter_bytes(&uri, "idempotency_key")) {
         let has_other_parameter = paging.cursor.is_some()
             || paging.limit.is_some()
+            || allow_partial
             || paging.reference.is_some()
             || period.decided_from.or(period.decided_before).is_some();
         if has_other_parameter || !has_key_length(&key) {
@@ -119,13 +132,14 @@ pub async fn list_checks(
             return Err(reject("idempotency_key", &cause));
         }
         let record = agent
-            .find_job_by_key(resolve_job_id(&agent, &key).await?)
+            .find_job_by_key(resolve_key(&agent, &key).await?)
             .await?;
         let document = record.map(|record| build_key_document(&agent, &record));
         return Ok(Json(JobPage {
             jobs: Vec::from_iter(document.transpose()?),
             next_cursor: Cursor::default().to_string(),
             has_more: false,
+            missing_shards: None,
         }));
     }
     let limit = paging.limit.unwrap_or(DEFAULT_PAGE_SIZE);
@@ -144,22 +158,23 @@ pub async fn list_checks(
     let reference = paging.reference.as_deref();
     (reference.map_or(Ok(()), check_reference))
         .map_err(|error| Problem::from_field(ProblemCode::MalformedRequest, error))?;
-    let page = read_page(
-        &agent,
-        cursor.unwrap_or_default(),
-        &period.get_range(),
-        reference.map(|text| agent.get_secret().derive_reference_digest(text)),
+    let query = PageQuery {
+        period: period.get_range(),
+        reference_digest: reference.map(|text| agent.get_secret().derive_reference_digest(text)),
         limit,
-    )
-    .await
-    .map_err(|error| match error {
-        LedgerError::HistoryChanged => Problem::new(ProblemCode::HistoryChanged, error),
-        error => error.into(),
-    })?;
+        allows_partial: allow_partial,
+    };
+    let page = read_page(&agent, cursor.unwrap_or_default(), &query)
+        .await
+        .map_err(|error| match error {
+            LedgerError::HistoryChanged => Problem::new(ProblemCode::HistoryChanged, error),
+            error => error.into(),
+        })?;
     Ok(Json(JobPage {
         jobs: build_documents(&agent, &page)?,
         next_cursor: page.next_cursor.to_string(),
         has_more: page.has_more,
+        missing_shards: allow_partial.then_some(page.missing_shards),
     }))
 }
 
@@ -172,14 +187,20 @@ fn scan_jobs(
         let detail = "too many exports and statements are in progress";
         Problem::from_overload(detail, SCAN_RETRY_AFTER_MS)
     })?;
-    let first_state = Some((agent, period, Cursor::default(), permit));
+    let query = PageQuery {
+        period,
+        reference_digest: None,
+        limit: MAX_PAGE_SIZE,
+        allows_partial: false,
+    };
+    let first_state = Some((agent, query, Cursor::default(), permit));
     Ok(stream::try_unfold(first_state, |state| async move {
-        let Some((agent, period, cursor, permit)) = state else {
+        let Some((agent, query, cursor, permit)) = state else {
             return Ok(None);
         };
-        let page = read_page(&agent, cursor, &period, None, MAX_PAGE_SIZE).await?;
+        let page = read_page(&agent, cursor, &query).await?;
         let documents = build_documents(&agent, &page)?;
-        let next_state = (page.has_more).then_some((agent, period, page.next_cursor, permit));
+        let next_state = (page.has_more).then_some((agent, query, page.next_cursor, permit));
         Ok(Some((documents, next_state)))
     }))
 }

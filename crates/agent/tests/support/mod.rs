@@ -352,6 +352,10 @@ async fn serve_ledger(
                 LedgerCall { request, responder }
                     .respond(BankResponse::Configuration(configuration.clone()));
             }
+            LedgerRequest::Witnessed(_, _, request @ BankRequest::GetGroupKeys) => {
+                let keys = [0, 1, 2].map(|group| (GroupId(group), Default::default()));
+                LedgerCall { request, responder }.respond(BankResponse::GroupKeys(keys.into()));
+            }
             // The verification of the root secret. A listing asks for at least two jobs.
             LedgerRequest::Witnessed(
                 _,

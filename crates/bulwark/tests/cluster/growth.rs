@@ -57,7 +57,7 @@ pub async fn rebalance_slots(cluster: &LocalCluster) {
 }
 
 /// Submits each key at `desk`, and returns the terminal jobs.
-async fn run_checks(desk: &Desk, prefix: &str) -> Vec<JobDocument> {
+pub async fn run_checks(desk: &Desk, prefix: &str) -> Vec<JobDocument> {
     let run_check = async |index| {
         let key = format!("{prefix}-{index}");
         desk.run_check(&key, &build_request(&key)).await
@@ -66,7 +66,7 @@ async fn run_checks(desk: &Desk, prefix: &str) -> Vec<JobDocument> {
 }
 
 /// Returns the IDs of the jobs after `cursor`, and the last cursor.
-async fn list_jobs(desk: &Desk, mut cursor: String) -> (Vec<String>, String) {
+pub async fn list_jobs(desk: &Desk, mut cursor: String) -> (Vec<String>, String) {
     let mut ids = Vec::new();
     loop {
         let page: Value = (desk.fetch_json(&format!("/v1/checks?limit=25&cursor={cursor}"))).await;

@@ -38,6 +38,7 @@ mod rollouts;
 mod rotation;
 mod secrets;
 mod seed_tables;
+mod shard_outage;
 mod shell;
 mod support;
 mod up;

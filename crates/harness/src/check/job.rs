@@ -150,6 +150,11 @@ impl JobChecker<'_> {
             };
             let is_submission = exchange.operation == Operation::Submit;
             match (is_submission, status) {
+                (false, 200) if exchange.operation == Operation::IssueKey => {
+                    if self.job.issued_key.is_none() {
+                        self.report(Rule::ValidResponse, "200 without an idempotency_key");
+                    }
+                }
                 (true, 202) | (false, 200) => {
                     observations.extend(self.parse_document(body).map(|document| Observation {
                         sent_us: Some(exchange.sent_us),
@@ -162,7 +167,8 @@ impl JobChecker<'_> {
                 }
                 // No fault schedule declares a recovery.
                 (_, 410) => self.report(Rule::DurableJob, "has lost its outcome in a recovery"),
-                (_, 429 | 503) | (true, 424) | (false, 404) => {}
+                (_, 429 | 503) | (true, 424) => {}
+                (false, 404) if exchange.operation != Operation::IssueKey => {}
                 _ => {
                     let (operation, body) = (exchange.operation, String::from_utf8_lossy(body));
                     self.report(

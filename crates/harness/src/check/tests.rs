@@ -65,6 +65,7 @@ impl Fixture {
                 start_time: START_TIME,
                 jobs: vec![JobHistory {
                     entry,
+                    issued_key: None,
                     exchanges: Vec::new(),
                 }],
                 initial_accounts: [(BANK, Account::default())].into(),

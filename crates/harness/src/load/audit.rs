@@ -13,7 +13,7 @@ use super::{
     AgentClient, Load,
     job::{JobClient, retry_request},
 };
-use crate::history::count_jobs;
+use crate::history::{Operation, count_jobs};
 
 pub(super) const ACCOUNT_PATH: &str = "/v1/account";
 
@@ -160,6 +160,7 @@ fn has_unknown_outcome(job: &JobClient) -> bool {
     job.slot.status.get().is_none()
         && exchanges
             .iter()
+            .filter(|exchange| exchange.operation == Operation::Submit)
             .any(|exchange| exchange.response.is_outcome_unknown())
 }
 

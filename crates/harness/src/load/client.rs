@@ -120,6 +120,14 @@ impl AgentClient {
         response
     }
 
+    /// Sends `POST /v1/idempotency-keys`.
+    pub async fn issue_key(&self, bank: BankId) -> Response {
+        let build_request =
+            |index| self.build_request(Method::POST, bank, index, "/v1/idempotency-keys", 0);
+        let _permit = self.connection_permits[&bank].acquire().await;
+        self.send_to_bank(bank, build_request).await
+    }
+
     /// Sends `POST /v1/checks`.
     pub async fn submit_check(&self, bank: BankId, idempotency_key: &str, body: Bytes) -> Response {
         let build_request = |index| {

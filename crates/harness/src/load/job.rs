@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_messages::document::DocumentState;
+use bulwark_messages::{document::DocumentState, issued_key::IssuedKey};
 use bulwark_types::{ids::JobId, time::Timestamp, topology::ClusterSettings};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -37,6 +37,8 @@ pub(super) struct JobStatus {
 pub(super) struct JobSlot {
     pub entry: TraceEntry,
     pub exchanges: Mutex<Vec<Exchange>>,
+    /// It is never replaced.
+    pub issued_key: OnceLock<String>,
     /// The first acknowledgement.
     pub status: OnceLock<JobStatus>,
 }
@@ -87,6 +89,12 @@ impl<'a> JobClient<'a> {
         let (load, entry) = (self.load, &self.slot.entry);
         load.counters.offered_count.fetch_add(1, Ordering::Relaxed);
         let due_time = load.clock.start + Duration::from_micros(entry.get_due_us());
+        if load.uses_issued_keys {
+            retry_request(due_time, || self.fetch_key()).await;
+            if self.slot.issued_key.get().is_none() {
+                return;
+            }
+        }
         join_all((0..=entry.repeat).map(|_| retry_request(due_time, || self.submit_check()))).await;
         let Some(&status) = self.slot.status.get() else {
             return;
@@ -155,10 +163,25 @@ impl<'a> JobClient<'a> {
         }
     }
 
+    /// Asks for an idempotency key once.
+    async fn fetch_key(self) -> Reply {
+        let request = async {
+            let response = self.load.client.issue_key(self.slot.entry.submitter).await;
+            if let Some(Ok(IssuedKey { idempotency_key })) =
+                (response.get_success_body()).map(|body| serde_json::from_slice(body))
+            {
+                self.slot.issued_key.get_or_init(|| idempotency_key);
+            }
+            response
+        };
+        (self.record_exchange(Operation::IssueKey, Box::pin(request))).await
+    }
+
     /// Sends the submission once.
     pub async fn submit_check(self) -> Reply {
         let entry = &self.slot.entry;
-        let key = format_idempotency_key(self.load.clock.start_time, self.job_index);
+        let key = (self.slot.issued_key.get().cloned())
+            .unwrap_or_else(|| format_idempotency_key(self.load.clock.start_time, self.job_index));
         let body = serde_json::to_vec(&entry.build_request()).expect("a request has string keys");
         let request = self
             .load

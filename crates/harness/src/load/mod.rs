@@ -87,6 +87,7 @@ pub(crate) struct Load {
     pub webhook: Arc<Webhook>,
     jobs: Vec<JobSlot>,
     read_percent: u8,
+    uses_issued_keys: bool,
     counters: Counters,
     job_tasks: TaskTracker,
     /// Ends the job tasks that still wait for a callback.
@@ -103,11 +104,13 @@ impl Load {
         client: AgentClient,
         entries: Vec<TraceEntry>,
         read_percent: u8,
+        uses_issued_keys: bool,
         initial_accounts: BTreeMap<BankId, Account>,
     ) -> Self {
         let build_slot = |entry| JobSlot {
             entry,
             exchanges: Mutex::default(),
+            issued_key: Default::default(),
             status: Default::default(),
         };
         Self {
@@ -116,6 +119,7 @@ impl Load {
             client,
             jobs: entries.into_iter().map(build_slot).collect(),
             read_percent,
+            uses_issued_keys,
             counters: Counters::default(),
             job_tasks: TaskTracker::new(),
             audit_end: CancellationToken::new(),
@@ -181,6 +185,7 @@ impl Load {
     pub fn take_history(&self, final_accounts: BTreeMap<BankId, Account>) -> History {
         let take_job = |slot: &JobSlot| JobHistory {
             entry: slot.entry.clone(),
+            issued_key: slot.issued_key.get().cloned(),
             exchanges: std::mem::take(&mut slot.exchanges.lock()),
         };
         History {

@@ -140,7 +140,7 @@ impl<S: Table> Journal<S> {
     /// Returns why no query can be charged, or none could if the siblings stopped.
     pub fn describe_fault(&mut self) -> Option<String> {
         let (floor, capacity) = (self.get_floor().query_count, self.limits.get_capacity());
-        let is_attached = self.siblings.has_read_all_shards() && self.siblings.is_attached();
+        let is_attached = self.siblings.has_tried_all_shards() && self.siblings.is_attached();
         (self.attachment_deadline).take_if(|deadline| is_attached || self.clock.time >= *deadline);
         if let Some(cause) = self.describe_catch_up(true) {
             Some(cause)

@@ -38,9 +38,12 @@ impl Ledger {
         let unknown_agents = (self.get_settings().banks.into_iter())
             .filter(|bank| !topology.banks.contains_key(bank))
             .flat_map(|bank| (0..MAX_AGENT_COUNT).map(move |index| AgentId { bank, index }));
+        let lacks_available_group = (self.shared.core.lock().state.list_group_statuses(time))
+            .all(|status| !status.is_available);
         let mut probes = self.lock_probes();
         probes.record_probe(agent, now);
         Ok(HeartbeatResponse {
+            lacks_available_group,
             late_agents: probes.list_late_agents(topology.list_agents().chain(unknown_agents), now),
             credits,
         })

@@ -85,6 +85,13 @@ impl SlotTable {
         Ok(())
     }
 
+    /// Returns the used shards that have not given all of their keys away.
+    pub fn list_owners(&self) -> BTreeSet<ShardId> {
+        let mut shards = self.list_used_shards();
+        shards.retain(|&shard| !self.is_vacated(shard));
+        shards
+    }
+
     /// Returns whether the last move from or to `shard` took all of its keys.
     fn is_vacated(&self, shard: ShardId) -> bool {
         (self.moves.iter())

@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use bulwark_deploy::BankManifest;
-use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_messages::{
+    document::{DocumentState, JobDocument},
+    issued_key::IssuedKey,
+};
 use bulwark_types::{
     ids::{GroupId, JobId},
     receipt::Jwks,
@@ -98,6 +101,14 @@ impl Desk {
     pub async fn redeliver_callback(&self, job_id: JobId) {
         let request = (self.client).post(format!("{}/v1/checks/{job_id}/redeliver", self.bank.url));
         send_with_retries::<JobDocument>(request.bearer_auth(self.bank.api_token.expose())).await;
+    }
+
+    pub async fn issue_key(&self) -> String {
+        let request = (self.client).post(format!("{}/v1/idempotency-keys", self.bank.url));
+        let request = request.bearer_auth(self.bank.api_token.expose());
+        send_with_retries::<IssuedKey>(request)
+            .await
+            .idempotency_key
     }
 
     pub async fn fetch_jwks(&self) -> Jwks {
