@@ -168,6 +168,11 @@ impl<R: Send + 'static> Replica<R> {
         }
     }
 
+    /// Returns whether the storage was initialized or restored, or has completed a recovery.
+    pub fn is_intact(&self) -> bool {
+        self.0.shared.recovery.lock().is_intact
+    }
+
     /// Returns a receiver of this replica's role, leader and term.
     pub fn watch_status(&self) -> watch::Receiver<Status> {
         self.0.shared.status.subscribe()

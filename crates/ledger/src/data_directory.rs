@@ -113,7 +113,7 @@ pub(crate) fn enter_epoch(epochs: ShardEpochs, data_directory: &Path) -> Result<
         epoch <= epochs.get_epoch(),
         RecoveryError::UnknownEpoch(epoch)
     );
-    if epochs.has_ended(epoch) {
+    if (stored.has_left && epoch < epochs.get_epoch()) || epochs.has_ended(epoch) {
         set_aside_epoch(data_directory, epoch)?;
         return Ok(epochs.get_epoch());
     }

@@ -124,7 +124,7 @@ impl ShardEpochs<'_> {
         self.record.get_epoch(self.shard)
     }
 
-    fn build_identity(self, epoch: u32) -> Identity {
+    pub(crate) fn build_identity(self, epoch: u32) -> Identity {
         Identity {
             cluster_id: self.record.cluster_id.0,
             shard: self.shard.0,
@@ -151,10 +151,8 @@ impl ShardEpochs<'_> {
     /// Returns whether a replica in `epoch` must give it up: a later one is declared, with valid consents.
     pub fn has_ended(self, epoch: u32) -> bool {
         let verify = || self.record.verify_recovery(self.shard, self.topology);
-        epoch < self.get_epoch()
-            && verify()
-                .inspect_err(|error| tracing::error!(%error, epoch, "ignoring a declared recovery"))
-                .is_ok()
+        let log_error = |error: &RecoveryError| tracing::error!(%error, epoch, "ignoring a declared recovery until three replicas have its epoch");
+        epoch < self.get_epoch() && verify().inspect_err(log_error).is_ok()
     }
 
     /// Returns the identity of `disk`, or `None` if it is new. Fails for another cluster's or shard's.

@@ -10,6 +10,7 @@ mod backup;
 mod batch_network;
 mod data_directory;
 mod epoch;
+mod epoch_end;
 mod format;
 mod inputs;
 mod machine;

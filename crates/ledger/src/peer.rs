@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bulwark_consensus::{Network, ReplicaIndex};
+use bulwark_consensus::{Identity, Network, ReplicaIndex};
 use bulwark_types::{
     ids::{AgentId, Digest},
     job::Job,
@@ -43,6 +43,8 @@ pub(crate) enum PeerRequest {
         request: Bytes,
         timeout_ms: u32,
     },
+    /// Asks of which log the replica has an intact copy. Answered with `IntactIdentity`.
+    GetIntactIdentity,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +60,7 @@ pub(crate) enum PeerResponse {
     Installation(Installation),
     ServiceHealth(ServiceHealth),
     AgentResponse(Bytes),
+    IntactIdentity(Option<Identity>),
 }
 
 /// What a replica needs besides its log to serve as the leader.

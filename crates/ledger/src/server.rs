@@ -4,7 +4,7 @@ use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time
 
 use anyhow::{Context, Result, anyhow, bail};
 use bulwark_consensus::{
-    Config, Environment, FileDisk, Membership, NetworkError, ReplicaIndex, SegmentCounts,
+    Config, Environment, FileDisk, Identity, Membership, NetworkError, ReplicaIndex, SegmentCounts,
 };
 use bulwark_messages::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
@@ -15,7 +15,6 @@ use bulwark_transport::{Channel, Inbox, Incoming, Network};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
-    record::SignedRecord,
     topology::Topology,
     wire,
 };
@@ -30,6 +29,7 @@ use tokio::{
 use crate::{
     ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs,
     data_directory::{enter_epoch, lock_data_directory},
+    epoch_end::wait_for_epoch_end,
     store::DiskStore,
 };
 
@@ -57,6 +57,15 @@ struct ShardNetwork {
 }
 
 impl ShardNetwork {
+    fn new(context: &NodeContext, shard: ShardId, channel: Channel) -> Arc<Self> {
+        Arc::new(Self {
+            network: context.network.clone(),
+            shard,
+            channel,
+            topology: context.topology.clone(),
+        })
+    }
+
     fn get_peer(&self, replica: ReplicaIndex) -> NodeId {
         let shard = self.shard;
         NodeId::Ledger(ReplicaId { shard, replica })
@@ -137,7 +146,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
     {
         return Ok(());
     }
-    let (ledger, epoch) = start_ledger(&context, shard, replica).await?;
+    let (ledger, identity) = start_ledger(&context, shard, replica).await?;
     let mut clients = JoinSet::new();
     for mut inbox in client_inboxes {
         let ledger = ledger.clone();
@@ -152,18 +161,26 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
         client_runtime,
     );
     let mut requests = JoinSet::new();
+    let peers = ShardNetwork::new(&context, shard, Channel::Raft);
+    let epoch_end = wait_for_epoch_end(
+        identity,
+        &*peers,
+        &context.config.data_directory,
+        context.records.subscribe(),
+        context.topology.clone(),
+    );
     let stop = async {
         let result = tokio::select! {
-            result = ledger.maintain_replica() => result,
+            result = ledger.maintain_replica() => result.map_err(|failure| anyhow!(failure)),
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
-            message = wait_for_epoch_end(shard, epoch, context.records.subscribe(), context.topology.clone()) => Err(message),
+            error = epoch_end => Err(error),
             never = report_connections_forever(&ledger, &context.network, &context.topology) => match never {},
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
         ledger.shutdown().await;
         tokio::time::sleep(FLUSH_DELAY).await;
-        result.map_err(|failure| anyhow!(failure))
+        result
     };
     let result = tokio::select! {
         result = stop => result,
@@ -174,12 +191,12 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
     result
 }
 
-/// Returns the replica and its epoch.
+/// Returns the replica and the identity of its log.
 async fn start_ledger(
     context: &NodeContext,
     shard: ShardId,
     replica: ReplicaIndex,
-) -> Result<(Arc<Ledger>, u32)> {
+) -> Result<(Arc<Ledger>, Identity)> {
     let directory = context.config.data_directory.clone();
     let topology = context.topology.borrow().clone();
     let record = context.records.get_record();
@@ -206,16 +223,9 @@ async fn start_ledger(
         .with_context(|| format!("cannot open {}", context.config.data_directory.display()))?;
     let (topology, policies) = (context.topology.clone(), context.policies.clone());
     let skew_bound_ms = topology.borrow().settings.clock_skew_bound_ms;
-    let build_network = |channel| {
-        Arc::new(ShardNetwork {
-            network: context.network.clone(),
-            shard,
-            channel,
-            topology: context.topology.clone(),
-        })
-    };
-    let epoch = config.identity.epoch;
-    metrics::gauge!("bulwark_ledger_epoch").set(epoch);
+    let build_network = |channel| ShardNetwork::new(context, shard, channel);
+    let identity = config.identity;
+    metrics::gauge!("bulwark_ledger_epoch").set(identity.epoch);
     let options = LedgerOptions {
         shard,
         config: Config {
@@ -234,36 +244,7 @@ async fn start_ledger(
             policies: policies.borrow().clone(),
         }),
     };
-    Ok((Ledger::start(options).await?, epoch))
-}
-
-/// Returns the message with which the replica exits.
-async fn wait_for_epoch_end(
-    shard: ShardId,
-    epoch: u32,
-    mut records: watch::Receiver<SignedRecord>,
-    mut topologies: watch::Receiver<Arc<Topology>>,
-) -> String {
-    loop {
-        let record = &records.borrow_and_update().clone();
-        let topology = &topologies.borrow_and_update().clone();
-        if (ShardEpochs {
-            shard,
-            record,
-            topology,
-        })
-        .has_ended(epoch)
-        {
-            return format!(
-                "a recovery has ended epoch {epoch}; start the replica again to join the next one"
-            );
-        }
-        tokio::select! {
-            Ok(()) = records.changed() => {}
-            Ok(()) = topologies.changed() => {}
-            else => std::future::pending().await,
-        }
-    }
+    Ok((Ledger::start(options).await?, identity))
 }
 
 async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible {

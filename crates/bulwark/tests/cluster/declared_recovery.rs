@@ -12,12 +12,13 @@ use bulwark_types::{
 };
 use serde_json::{Value, json};
 
+use crate::membership::{generate_keys, install_revision, run_authority};
 use crate::support::{
     TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     parse_node,
     paused_workers::submit_to_paused_workers,
-    recovery::{back_up_replica, recover_shard},
+    recovery::{back_up_replica, recover_shard, restore_shard},
     run_successfully, wait_until,
     webhook::Webhook,
 };
@@ -414,4 +415,67 @@ async fn only_a_declared_recovery_changes_the_recovery_id_and_none_returns_to_an
         assert_eq!(fetch_recovery_id().await, recovery_id);
         recovery_ids.push(recovery_id);
     }
+}
+
+/// The replacement keeps the founder's data, and cannot recover from the two other founders alone.
+#[tokio::test]
+async fn disks_of_a_former_epoch_rejoin_after_a_founder_was_replaced() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, replicas) = (connect_desk(&cluster), list_replicas());
+    desk.run_check("first", &build_request("first")).await;
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+    }
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    let get_path = |replica| cluster.get_process(replica).unwrap().data_directory;
+    for &replica in &replicas[1..3] {
+        fs::remove_dir_all(get_path(replica)).unwrap();
+    }
+    restore_shard(cluster.get_directory(), 0, "backup", [0, 1, 2]).await;
+    for &replica in &replicas[..3] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    let job = desk.run_check("second", &build_request("second")).await;
+
+    cluster.kill_process(replicas[0]).unwrap();
+    let former_directory = workspace.join("former");
+    fs::rename(
+        cluster.get_process_directory(replicas[0]).path,
+        &former_directory,
+    )
+    .unwrap();
+    let plan = cluster.plan_process(replicas[0]).unwrap();
+    let request = generate_keys(&cluster, vec![plan], "").await;
+    run_authority(&cluster, &format!("replace {request}")).await;
+    let topology = cluster.get_topology();
+    let nodes = Vec::from_iter(topology.list_endpoints().map(|(node, _)| node));
+    install_revision(&cluster, &nodes).await;
+    fs::rename(former_directory.join("data"), get_path(replicas[0])).unwrap();
+
+    // Two replicas of the new epoch are no evidence.
+    for &replica in &replicas[3..] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(cluster.reap_exited_processes().is_empty());
+    cluster.spawn_process(replicas[0]).unwrap();
+    let mut exit_count = 0;
+    wait_until("both replicas exit", async || {
+        exit_count += cluster.reap_exited_processes().len();
+        exit_count == 2
+    })
+    .await;
+    for &replica in &replicas[3..] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert!(get_path(replicas[4]).join("epoch-0").is_dir());
+    for &replica in &replicas[1..3] {
+        cluster.kill_process(replica).unwrap();
+    }
+    assert_eq!(
+        desk.run_check("second", &build_request("second")).await,
+        job
+    );
 }

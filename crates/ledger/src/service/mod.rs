@@ -366,6 +366,9 @@ impl Ledger {
         let respond = async move {
             let response = match wire::decode(&request[1..]) {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
+                Ok(PeerRequest::GetIntactIdentity) => PeerResponse::IntactIdentity(
+                    (ledger.replica.is_intact()).then_some(ledger.config.identity),
+                ),
                 Ok(PeerRequest::GetInstallation) => {
                     PeerResponse::Installation(ledger.build_installation())
                 }

@@ -392,22 +392,6 @@ mod tests {
         );
     }
 
-    /// A replica with a disk of the former epoch leaves that epoch only if it can verify the consents.
-    #[test]
-    #[should_panic(expected = "EPOCH1: a founder's new key invalidates the recovery")]
-    fn a_recovery_stays_valid_after_the_rotation_of_a_founders_key() {
-        let (mut record, mut topology) = build_cluster();
-        let consents = sign_consents(1, build_copy(&record, (0, 5, 9)));
-        record
-            .declare_recovery(SHARD, &consents, &topology)
-            .unwrap();
-        topology.shards.get_mut(&SHARD).unwrap()[0].tls_key_digest = Digest([7; 32]);
-        assert!(
-            record.verify_recovery(SHARD, &topology).is_ok(),
-            "EPOCH1: a founder's new key invalidates the recovery"
-        );
-    }
-
     #[test]
     fn a_copy_from_an_abandoned_timeline_is_refused() {
         let (mut record, topology) = build_cluster();
