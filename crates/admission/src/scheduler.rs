@@ -12,17 +12,16 @@ mod rows;
 
 use std::collections::BTreeMap;
 
-use bulwark_types::{batch::MAX_ROW_COUNT, ids::GroupId, time::Timestamp};
+use bulwark_types::{ids::GroupId, time::Timestamp};
 
 use self::{
     backlog::Backlog,
     constants::{
-        BASE_INTERVAL_MS, COLLECTION_TARGET_MS, CONCURRENT_BATCH_COUNT, INITIAL_CONTRIBUTION_COUNT,
-        INTERVAL_MS_PER_BANK, MAX_INTERVAL_MS, MAX_WAIT_FRACTION, MEMORY_MS,
-        PREDICTED_WAIT_FRACTION,
+        BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_MS_PER_BANK, MAX_GROWTH_FACTOR,
+        MAX_INTERVAL_MS, MEMORY_MS, QUEUE_MS, STEADY_LOAD_FACTOR,
     },
     estimates::RecentMinimum,
-    groups::{Delays, GroupWindow},
+    groups::{Delays, GroupLoad, ShardLoad},
     queue::QueuedRow,
     rows::{Batch, PendingRows, Stage},
 };
@@ -68,7 +67,7 @@ pub enum Decision<K> {
     Collect {
         /// The group for which the inputs are sealed.
         group: GroupId,
-        /// Between 1 and [`MAX_ROW_COUNT`] rows.
+        /// Between 1 and [`bulwark_types::batch::MAX_ROW_COUNT`] rows.
         rows: Vec<K>,
     },
     /// Propose a lease. The scheduler has removed these rows.
@@ -87,9 +86,11 @@ pub struct Scheduler<K> {
     rows: PendingRows<K>,
     /// The new rows whose wait has not been predicted.
     unreviewed_keys: Vec<K>,
-    backlog: Backlog,
-    collection_rate: StageRate,
+    backlog: Option<Backlog>,
+    /// The last network time that no queue has raised.
+    unloaded_network_ms: f64,
     collection_delay: RecentMinimum,
+    vote_delay: RecentMinimum,
     commit_delay: RecentMinimum,
     /// The last batch of each group.
     last_batches: BTreeMap<GroupId, Batch>,
@@ -106,9 +107,10 @@ impl<K> Default for Scheduler<K> {
         Self {
             rows: PendingRows::default(),
             unreviewed_keys: Vec::new(),
-            backlog: Backlog::default(),
-            collection_rate: StageRate::default(),
+            backlog: None,
+            unloaded_network_ms: 0.0,
             collection_delay: RecentMinimum::default(),
+            vote_delay: RecentMinimum::default(),
             commit_delay: RecentMinimum::default(),
             last_batches: BTreeMap::new(),
             base_interval_ms: 0.0,
@@ -136,18 +138,28 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Records that a row waits only for banks that are down, late, or silent for [`SILENT_BANK_MS`]. It holds
     /// no capacity until it is ready, so that a dead bank causes no overload.
     pub fn suspend_row(&mut self, key: K, now: Timestamp) {
-        if let Some((demand, Stage::Collecting(batch))) = self.rows.get_row(key) {
-            let duration_ms = now.get_ms_since(batch.formed_at);
-            (self.collection_rate).record_result(demand.contributor_count as u64, duration_ms, now);
-            self.rows.insert_row(key, demand, Stage::Suspended(batch));
+        if let Some(demand) = self.end_collection(key, now)
+            && let Some(backlog) = &mut self.backlog
+        {
+            backlog.record_suspension(demand.block_count);
         }
+    }
+
+    fn end_collection(&mut self, key: K, now: Timestamp) -> Option<RowDemand> {
+        self.advance_time(now);
+        let (demand, Stage::Collecting(batch)) = self.rows.get_row(key)? else {
+            return None;
+        };
+        (self.collection_delay).add_sample(now.get_ms_since(batch.formed_at), now);
+        self.rows.insert_row(key, demand, Stage::Suspended(batch));
+        Some(demand)
     }
 
     /// Records that a row has its votes. It gets a [`Decision::Lease`] as soon as its group can take it.
     pub fn mark_ready(&mut self, key: K, now: Timestamp) {
-        self.suspend_row(key, now);
+        self.end_collection(key, now);
         if let Some((demand, Stage::Suspended(batch))) = self.rows.get_row(key) {
-            (self.collection_delay).add_sample(now.get_ms_since(batch.formed_at), now);
+            (self.vote_delay).add_sample(now.get_ms_since(batch.formed_at), now);
             self.rows.insert_row(key, demand, Stage::Ready(batch));
         }
     }
@@ -187,39 +199,57 @@ impl<K: Copy + Ord> Scheduler<K> {
     ) -> Vec<Decision<K>> {
         self.advance_time(now);
         self.next_timeout = None;
-        let delays = Delays {
-            collection_ms: self
-                .collection_delay
-                .get_delay_ms(now)
-                .min(COLLECTION_TARGET_MS),
-            commit_ms: self.commit_delay.get_delay_ms(now),
-        };
-        let mut windows =
-            Vec::from_iter((groups.iter()).map(|&supply| GroupWindow::new(supply, delays, now)));
-        self.lease_ready_rows(&mut windows);
-        for window in &mut windows {
-            let reservation = self.rows.get_reservation(window.supply.group);
-            window.add_rows(reservation.row_count, reservation.block_count);
+        let mut load = self.measure_load(groups);
+        self.lease_ready_rows(&mut load);
+        for (index, supply) in groups.iter().enumerate() {
+            let reservation = self.rows.get_reservation(supply.group);
+            load.add_rows(index, reservation.row_count, reservation.block_count);
         }
-        let required_ms = delays.collection_ms
-            + (windows.iter().map(GroupWindow::compute_required_ms))
-                .reduce(f64::min)
-                .unwrap_or(0.0);
+        let required_times_ms = (0..groups.len()).map(|index| load.compute_required_ms(index));
+        let required_ms = required_times_ms.reduce(f64::min).unwrap_or(0.0);
         loop {
             let leading_rows = self.refuse_leading_rows(groups, &is_permitted, required_ms);
-            if !self.form_batch(&leading_rows, &mut windows, &is_permitted, delays) {
+            if !self.form_batch(&leading_rows, &mut load, &is_permitted) {
                 break;
             }
         }
-        self.review_new_rows(required_ms);
+        self.review_new_rows(&load, required_ms);
         std::mem::take(&mut self.decisions)
+    }
+
+    fn measure_load(&mut self, groups: &[GroupSupply]) -> ShardLoad {
+        let delays = Delays {
+            collection_ms: self.collection_delay.get_delay_ms(self.now),
+            vote_ms: self.vote_delay.get_delay_ms(self.now),
+            commit_ms: self.commit_delay.get_delay_ms(self.now),
+        };
+        let network_ms = delays.compute_network_ms();
+        // A delay that rises with the load is a queue, and one that rises without it is the network's.
+        let lasting_rate: f64 = (groups.iter())
+            .map(|supply| supply.rate.compute_lasting_throughput(self.now))
+            .sum();
+        let is_overloaded = self.is_overloaded(self.now);
+        let is_steady = !is_overloaded
+            && self.rows.queue.compute_arrival_rate() <= STEADY_LOAD_FACTOR * lasting_rate;
+        if is_steady || self.unloaded_network_ms == 0.0 || network_ms < self.unloaded_network_ms {
+            self.unloaded_network_ms = network_ms;
+        }
+        ShardLoad::new(
+            groups,
+            delays,
+            self.unloaded_network_ms,
+            is_overloaded,
+            self.now,
+        )
     }
 
     fn advance_time(&mut self, now: Timestamp) {
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.now, now));
         if elapsed_ms > 0 {
-            self.rows.queue.advance_time(elapsed_ms);
-            self.backlog.advance_time(elapsed_ms);
+            self.rows.queue.advance_time(now);
+            if let Some(backlog) = &mut self.backlog {
+                backlog.advance_time(elapsed_ms);
+            }
         }
     }
 
@@ -237,33 +267,45 @@ impl<K: Copy + Ord> Scheduler<K> {
 
     /// Ready rows wait only if they were suspended, or their group has lost capacity. Those of a group that cannot
     /// take them at all are proposed, so that the ledger's refusal moves them to another batch.
-    fn lease_ready_rows(&mut self, windows: &mut [GroupWindow]) {
+    fn lease_ready_rows(&mut self, load: &mut ShardLoad) {
         let (mut leases, mut late_keys) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
-        let mut full_groups = Vec::new();
+        let (mut full_groups, mut leased_block_count) = (Vec::new(), 0);
         for (key, demand, batch) in self.rows.list_ready_rows() {
-            let window = windows.iter_mut().find(|window| {
-                let supply = &window.supply;
-                supply.group == batch.group
-                    && supply.is_available
-                    && supply.can_supply(demand.block_count)
-            });
-            if let Some(window) = window {
+            let index = load
+                .groups
+                .iter()
+                .map(|group| &group.supply)
+                .position(|supply| {
+                    supply.group == batch.group
+                        && supply.is_available
+                        && supply.can_supply(demand.block_count)
+                });
+            if let Some(index) = index {
                 let remaining_ms = demand.cutoff.get_ms_since(self.now) as f64;
-                if demand.class != RowClass::Saved && remaining_ms <= window.compute_required_ms() {
+                if demand.class != RowClass::Saved
+                    && remaining_ms <= load.groups[index].compute_required_ms()
+                {
                     late_keys.push(key);
                     continue;
                 }
-                if full_groups.contains(&batch.group) {
+                if full_groups.contains(&index) {
                     continue;
                 }
-                if !window.can_take_row(demand.block_count) {
-                    full_groups.push(batch.group);
+                if !load.can_take_rows(index, 1, demand.block_count) {
+                    full_groups.push(index);
                     continue;
                 }
-                window.add_rows(1, demand.block_count);
+                load.add_rows(index, 1, demand.block_count);
+                leased_block_count += demand.block_count;
             }
-            self.backlog.record_lease(demand.block_count);
             leases.entry(batch).or_default().push(key);
+        }
+        if let Some(backlog) = &mut self.backlog {
+            let stocks = load
+                .groups
+                .iter()
+                .map(|group| group.supply.stock_block_count);
+            backlog.record_poll(stocks.fold(0, u64::saturating_add), leased_block_count);
         }
         if !full_groups.is_empty() {
             self.request_poll(self.now.add_ms(MAX_INTERVAL_MS as u64));
@@ -293,7 +335,7 @@ impl<K: Copy + Ord> Scheduler<K> {
                     supply.can_supply(row.demand.block_count) && is_permitted(row.key, supply.group)
                 };
                 let last_start = row.demand.cutoff.subtract_ms(required_ms as u64);
-                let wait_end = row.compute_wait_end(MAX_WAIT_FRACTION);
+                let wait_end = row.compute_wait_end();
                 if last_start <= self.now {
                     self.refuse_row(row.key, Refusal::Cutoff);
                 } else if !groups.iter().any(can_supply) {
@@ -310,36 +352,33 @@ impl<K: Copy + Ord> Scheduler<K> {
         }
     }
 
-    /// Returns the index of the least utilized window that can take a leading row. A row that none can take
+    /// Returns the index of the least utilized group that can take a leading row. A row that none can take
     /// keeps one for itself, or smaller rows would use up each new block.
-    fn select_window(
+    fn select_group(
         &self,
         leading_rows: &[QueuedRow<K>],
-        windows: &[GroupWindow],
+        load: &ShardLoad,
         is_eligible: impl Fn(&QueuedRow<K>, GroupId, f64) -> bool,
     ) -> Option<usize> {
         let mut indexes =
-            Vec::from_iter((0..windows.len()).filter(|&index| windows[index].can_take_row(1)));
+            Vec::from_iter((0..load.groups.len()).filter(|&index| load.can_take_rows(index, 1, 1)));
         indexes.sort_by_cached_key(|&index| {
-            let window = &windows[index];
+            let group = &load.groups[index];
             (
-                window.measure_utilization().to_bits(),
-                self.last_batches.get(&window.supply.group),
+                group.measure_utilization().to_bits(),
+                self.last_batches.get(&group.supply.group),
             )
         });
         for row in leading_rows {
-            let mut candidates = indexes
-                .iter()
-                .copied()
-                .filter(|&index| {
-                    let window = &windows[index];
-                    window.supply.can_supply(row.demand.block_count)
-                        && is_eligible(row, window.supply.group, window.compute_required_ms())
-                })
-                .peekable();
+            let is_candidate = |&index: &usize| {
+                let supply = &load.groups[index].supply;
+                supply.can_supply(row.demand.block_count)
+                    && is_eligible(row, supply.group, load.compute_required_ms(index))
+            };
+            let mut candidates = indexes.iter().copied().filter(is_candidate).peekable();
             let reserved_index = candidates.peek().copied();
             if let Some(index) =
-                candidates.find(|&index| windows[index].can_take_row(row.demand.block_count))
+                candidates.find(|&index| load.can_take_rows(index, 1, row.demand.block_count))
             {
                 return Some(index);
             }
@@ -348,29 +387,38 @@ impl<K: Copy + Ord> Scheduler<K> {
         None
     }
 
-    /// Returns when the next batch for `window` is due. Each batch costs every bank a wake-up and an fsync, so the
+    /// Returns when the next batch for a group is due. Each batch costs every bank a wake-up and an fsync, so the
     /// interval grows with the load, unless the batch cannot grow.
-    fn compute_batch_time(
-        &self,
-        window: &GroupWindow,
-        delays: Delays,
-        can_collect_full_batch: bool,
-    ) -> Timestamp {
-        let (row_count, block_count) =
-            (self.rows.queue.count_rows(), self.rows.queue.count_blocks());
-        let full_block_count = block_count * MAX_ROW_COUNT as u64 / row_count as u64;
-        let is_full = (row_count >= MAX_ROW_COUNT
-            && can_collect_full_batch
-            && window.can_take_rows(MAX_ROW_COUNT as u64, full_block_count))
-            || window.is_filled_by(row_count as u64, block_count);
+    fn compute_batch_time(&self, load: &ShardLoad, group_index: usize) -> Timestamp {
+        let (row_count, block_count) = (
+            self.rows.queue.count_rows() as u64,
+            self.rows.queue.count_blocks(),
+        );
+        let (group, row_block_count) = (&load.groups[group_index], block_count / row_count);
+        let full_row_count = load.count_full_batch_rows(group_index, row_block_count);
+        let has_full_queue = row_count >= full_row_count;
+        let is_full = has_full_queue
+            && load.can_take_rows(
+                group_index,
+                full_row_count,
+                full_row_count * row_block_count,
+            );
+        // Rows that wait for capacity anyway also wait until a group has room for a full batch.
+        let usage = if has_full_queue
+            && (self.is_overloaded(self.now)
+                || group.measure_stock_usage() > group.window.measure_usage())
+        {
+            1.0
+        } else {
+            group.measure_utilization()
+        };
+        let rotation_ms = MAX_INTERVAL_MS.min(2.0 * QUEUE_MS / load.groups.len() as f64);
         let interval_ms = (self.base_interval_ms)
-            .max(delays.collection_ms / CONCURRENT_BATCH_COUNT)
-            .max(MAX_INTERVAL_MS * window.measure_utilization().powi(2))
+            .max(load.delays.vote_ms / CONCURRENT_BATCH_COUNT)
+            .max(rotation_ms * usage.powi(2))
             .min(MAX_INTERVAL_MS);
         match self.last_batches.values().max() {
-            Some(batch) if !is_full && batch.formed_at <= self.now => {
-                batch.formed_at.add_ms(interval_ms as u64)
-            }
+            Some(batch) if !is_full => batch.formed_at.add_ms(interval_ms as u64),
             _ => self.now,
         }
     }
@@ -379,49 +427,36 @@ impl<K: Copy + Ord> Scheduler<K> {
     fn form_batch(
         &mut self,
         leading_rows: &[QueuedRow<K>],
-        windows: &mut [GroupWindow],
+        load: &mut ShardLoad,
         is_permitted: impl Fn(K, GroupId) -> bool,
-        delays: Delays,
     ) -> bool {
-        let now = self.now;
         if leading_rows.is_empty() {
             return false;
         }
+        let now = self.now;
         let is_eligible = |row: &QueuedRow<K>, group, required_ms: f64| {
-            let remaining_ms = row.demand.cutoff.get_ms_since(now) as f64;
             (row.demand.class == RowClass::Saved
-                || remaining_ms > delays.collection_ms + required_ms)
+                || row.demand.cutoff.get_ms_since(now) as f64 > required_ms)
                 && is_permitted(row.key, group)
         };
-        let collection_ms = self.collection_rate.compute_duration_ms(now);
-        let mut free_contribution_count = (self.collection_rate)
-            .compute_window(COLLECTION_TARGET_MS, collection_ms, now)
-            .max(INITIAL_CONTRIBUTION_COUNT)
-            - self.rows.get_contribution_count() as f64;
-        let index = self.select_window(leading_rows, windows, is_eligible);
-        let Some(window) =
-            (index.filter(|_| free_contribution_count > 0.0)).map(|index| &mut windows[index])
-        else {
-            self.backlog.record_start(now);
+        let Some(index) = self.select_group(leading_rows, load, is_eligible) else {
+            self.backlog.get_or_insert(Backlog::new(now));
             self.request_poll(now.add_ms(MAX_INTERVAL_MS as u64));
             return false;
         };
-        let full_contribution_count = MAX_ROW_COUNT * leading_rows[0].demand.contributor_count;
-        let due_at = self.compute_batch_time(
-            window,
-            delays,
-            free_contribution_count >= full_contribution_count as f64,
-        );
+        let due_at = self.compute_batch_time(load, index);
         if now < due_at {
             self.request_poll(due_at);
             return false;
         }
-        let (group, required_ms) = (window.supply.group, window.compute_required_ms());
+        let (group, required_ms) = (
+            load.groups[index].supply.group,
+            load.compute_required_ms(index),
+        );
         let try_add = |demand: &RowDemand| {
-            let fits = free_contribution_count > 0.0 && window.can_take_row(demand.block_count);
+            let fits = load.can_take_rows(index, 1, demand.block_count);
             if fits {
-                free_contribution_count -= demand.contributor_count as f64;
-                window.add_rows(1, demand.block_count);
+                load.add_rows(index, 1, demand.block_count);
             }
             fits
         };
@@ -449,33 +484,62 @@ impl<K: Copy + Ord> Scheduler<K> {
         let call_count: usize = rows.iter().map(|row| row.demand.contributor_count).sum();
         self.base_interval_ms = BASE_INTERVAL_MS.min(INTERVAL_MS_PER_BANK * call_count as f64);
         // `review_new_rows` ends the backlog if this poll leaves no new row.
-        self.backlog.record_start(self.now);
+        self.backlog.get_or_insert(Backlog::new(self.now));
         let rows = rows.iter().map(|row| row.key).collect();
         self.decisions.push(Decision::Collect { group, rows });
     }
 
     /// Refuses the new rows that the backlog would delay too long. Each is reviewed once, so a 429 comes early.
-    fn review_new_rows(&mut self, required_ms: f64) {
+    fn review_new_rows(&mut self, load: &ShardLoad, required_ms: f64) {
         if !self.rows.queue.has_new_rows() {
-            self.backlog.record_end();
+            self.backlog = None;
             self.unreviewed_keys.clear();
         }
-        let Some(blocks_per_ms) = self.backlog.compute_blocks_per_ms(self.now) else {
-            if let Some(time) = self.backlog.get_observation_end() {
-                self.request_poll(time);
-            }
+        let Some(backlog) = self.backlog else {
             return;
         };
+        let observation_end = backlog.compute_observation_end(self.unloaded_network_ms);
+        if self.now < observation_end {
+            return self.request_poll(observation_end);
+        }
+        // A stall drains nothing, and a window that still grows drains less than the capacity.
+        let (group_count, now) = (load.groups.len() as f64, self.now);
+        let lasting_rate: f64 = (load.groups.iter())
+            .map(|group| group.supply.rate.compute_lasting_throughput(now))
+            .sum();
+        let stock_usage = load
+            .groups
+            .iter()
+            .map(GroupLoad::measure_stock_usage)
+            .sum::<f64>()
+            / group_count;
+        let weight = if self.is_overloaded(now) {
+            0.0
+        } else {
+            (2.0 - 2.0 * stock_usage).min(1.0)
+        };
+        let is_steady = self.rows.queue.compute_arrival_rate() <= MAX_GROWTH_FACTOR * lasting_rate;
+        let factor_after_stall = if is_steady {
+            MAX_GROWTH_FACTOR
+        } else {
+            load.growth_factor
+        };
+        let predict_supply = |time_ms: f64| {
+            let factor = (weight * load.growth_factor).max(1.0);
+            backlog
+                .predict_supply(factor * time_ms)
+                .max(weight * factor_after_stall * lasting_rate * time_ms)
+        };
         while let Some(key) = self.unreviewed_keys.pop() {
-            let Some((demand, _)) = self.rows.get_row(key) else {
-                continue;
-            };
-            let remaining_ms = demand.cutoff.get_ms_since(self.now) as f64;
-            let wait_ms = (MAX_WAIT_FRACTION * remaining_ms).min(remaining_ms - required_ms)
-                * (PREDICTED_WAIT_FRACTION / MAX_WAIT_FRACTION);
-            let block_count = (self.rows.queue).predict_preceding_blocks(key, &demand, wait_ms);
-            if block_count.is_some_and(|count| count > blocks_per_ms * wait_ms) {
-                self.refuse_row(key, Refusal::Backlog);
+            if let Some((demand, _)) = self.rows.get_row(key) {
+                let slack_ms = demand.cutoff.get_ms_since(self.now) as f64 - required_ms;
+                if !self
+                    .rows
+                    .queue
+                    .review_row(key, &demand, slack_ms, predict_supply)
+                {
+                    self.refuse_row(key, Refusal::Backlog);
+                }
             }
         }
     }

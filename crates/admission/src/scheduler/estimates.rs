@@ -4,54 +4,68 @@
 
 use bulwark_types::time::Timestamp;
 
-use super::constants::{MEMORY_MS, SMOOTHING_MS};
+use super::constants::{MAX_INTERVAL_MS, MEMORY_MS, SMOOTHING_MS};
 
 /// Returns the part of a sample's weight that remains after `elapsed_ms`.
 pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
     (-(elapsed_ms as f64) / time_constant_ms).exp()
 }
 
-/// The rate at which a group, or the collection, finishes work while it has some. That is a lower bound on its
-/// capacity: idle time does not lower it, and slow rows that finish together do not raise it.
+/// The results of one group. Sums decay exponentially, and rates are in blocks per millisecond.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StageRate {
-    cost: f64,
+    block_count: f64,
+    /// Like `block_count`, over [`MEMORY_MS`].
+    lasting_block_count: f64,
+    /// The time in which the group had a lease.
     busy_ms: f64,
-    /// The sum of cost times duration.
+    /// The sum of blocks times duration.
     weighted_duration_ms: f64,
-    peak_cost_per_ms: f64,
+    peak_service_rate: f64,
     last_result_at: Timestamp,
 }
 
 impl StageRate {
-    /// Records a row that left the stage at `now`, after `duration_ms`. For a group, `cost` is its block count.
-    pub fn record_result(&mut self, cost: u64, duration_ms: u64, now: Timestamp) {
+    /// Records a row whose result was logged at `now`, `duration_ms` after its lease.
+    pub fn record_result(&mut self, block_count: u64, duration_ms: u64, now: Timestamp) {
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.last_result_at, now));
-        let (decay, cost) = (compute_decay(elapsed_ms, SMOOTHING_MS), cost as f64);
-        self.cost = decay * self.cost + cost;
+        let [decay, slow_decay] = [SMOOTHING_MS, MEMORY_MS]
+            .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
+        let block_count = block_count as f64;
+        self.block_count = decay * self.block_count + block_count;
+        self.lasting_block_count = slow_decay * self.lasting_block_count + block_count;
         self.busy_ms = (decay * self.busy_ms + duration_ms.min(elapsed_ms) as f64).max(1.0);
-        self.weighted_duration_ms = decay * self.weighted_duration_ms + cost * duration_ms as f64;
-        self.peak_cost_per_ms = (self.peak_cost_per_ms * compute_decay(elapsed_ms, MEMORY_MS))
-            .max(self.cost / self.busy_ms);
+        self.weighted_duration_ms =
+            decay * self.weighted_duration_ms + block_count * duration_ms as f64;
+        self.peak_service_rate =
+            (slow_decay * self.peak_service_rate).max(self.block_count / self.busy_ms);
     }
 
-    fn compute_weight(&self, now: Timestamp) -> f64 {
-        compute_decay(now.get_ms_since(self.last_result_at), MEMORY_MS)
+    fn compute_weight(&self, time_constant_ms: f64, now: Timestamp) -> f64 {
+        compute_decay(now.get_ms_since(self.last_result_at), time_constant_ms)
+    }
+
+    pub(super) fn compute_recent_throughput(&self, now: Timestamp) -> f64 {
+        self.compute_weight(SMOOTHING_MS, now) * self.block_count / SMOOTHING_MS
+    }
+
+    pub(super) fn compute_lasting_throughput(&self, now: Timestamp) -> f64 {
+        self.compute_weight(MEMORY_MS, now) * self.lasting_block_count / MEMORY_MS
     }
 
     /// Returns the mean duration of the recent rows.
     pub(super) fn compute_duration_ms(&self, now: Timestamp) -> f64 {
-        self.compute_weight(now) * self.weighted_duration_ms / self.cost.max(1.0)
+        self.compute_weight(MEMORY_MS, now) * self.weighted_duration_ms / self.block_count.max(1.0)
     }
 
-    /// Returns the cost in flight that passes within `target_ms`, by Little's law. If rows now take a longer
-    /// `duration_ms`, the stage is saturated and the peak rate is outdated.
-    pub(super) fn compute_window(&self, target_ms: f64, duration_ms: f64, now: Timestamp) -> f64 {
-        let cost_per_ms = match duration_ms > target_ms {
-            true => self.cost / self.busy_ms.max(1.0),
-            false => self.peak_cost_per_ms,
+    /// Returns the rate while the group had work. That is a lower bound on its capacity: idle time does not lower it,
+    /// and slow rows that finish together do not raise it. If the group `is_saturated`, its peak is outdated.
+    pub(super) fn compute_service_rate(&self, is_saturated: bool, now: Timestamp) -> f64 {
+        let rate = match is_saturated {
+            true => self.block_count / self.busy_ms.max(1.0),
+            false => self.peak_service_rate,
         };
-        self.compute_weight(now) * cost_per_ms * target_ms
+        self.compute_weight(MEMORY_MS, now) * rate
     }
 }
 
@@ -70,7 +84,7 @@ impl RecentMinimum {
 
     pub fn add_sample(&mut self, delay_ms: u64, now: Timestamp) {
         let (age_ms, [_, current_ms]) = (self.measure_age_ms(now), self.minimums_ms);
-        if age_ms < SMOOTHING_MS / 2.0 {
+        if age_ms < MAX_INTERVAL_MS {
             self.minimums_ms[1] = current_ms.min(delay_ms);
             return;
         }
@@ -98,10 +112,10 @@ mod tests {
         for duration_ms in [50, 2000] {
             let (mut rate, now) = (StageRate::default(), Timestamp(60_000));
             (0..8).for_each(|_| rate.record_result(100, duration_ms, now));
-            let compute_window = |time| rate.compute_window(1000.0, 0.0, time);
-            assert_eq!(compute_window(now), 800_000.0 / duration_ms as f64);
+            let compute_rate = |time| rate.compute_service_rate(false, time);
+            assert_eq!(compute_rate(now), 800.0 / duration_ms as f64);
             assert_eq!(rate.compute_duration_ms(now), duration_ms as f64);
-            assert!(compute_window(now.add_ms(10_000)) < compute_window(now) / 100.0);
+            assert!(compute_rate(now.add_ms(10_000)) < compute_rate(now) / 100.0);
         }
     }
 
@@ -113,6 +127,6 @@ mod tests {
             minimum.add_sample(delay_ms, Timestamp(time_ms));
             assert_eq!(minimum.get_delay_ms(Timestamp(time_ms)), expected_ms);
         }
-        assert_eq!(minimum.get_delay_ms(Timestamp(3000)), 0.0);
+        assert_eq!(minimum.get_delay_ms(Timestamp(4000)), 0.0);
     }
 }

@@ -3,12 +3,18 @@
 //! Invariant: classes are served in their order. Among new rows, the bank with the lowest recent usage goes
 //! first, which gives max-min fair rates. Within a flow the earliest cut-off goes first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, VecDeque},
+};
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, time::Timestamp};
 
 use super::{
-    constants::{MIN_BANK_QUEUE_LENGTH, SMOOTHING_MS},
+    constants::{
+        FULL_SHARE_MS, MAX_WAIT_FRACTION, MEMORY_MS, MIN_BANK_QUEUE_LENGTH, MIN_SHARE_MS,
+        OVERLOAD_WAIT_FRACTION, PREDICTED_WAIT_FRACTION, SMOOTHING_MS,
+    },
     estimates::compute_decay,
 };
 
@@ -46,11 +52,14 @@ pub struct QueuedRow<K> {
 }
 
 impl<K> QueuedRow<K> {
-    /// Returns when the row has waited for `fraction` of the time that it had at first.
-    pub fn compute_wait_end(&self, fraction: f64) -> Timestamp {
-        let remaining_ms = self.demand.cutoff.get_ms_since(self.queued_at);
-        self.queued_at
-            .add_ms((fraction * remaining_ms as f64) as u64)
+    /// Returns when the row is refused, however fast its evaluation would be.
+    pub fn compute_wait_end(&self) -> Timestamp {
+        let remaining_ms = self
+            .demand
+            .cutoff
+            .get_ms_since(self.queued_at)
+            .min(FULL_SHARE_MS);
+        (self.demand.cutoff).subtract_ms(((1.0 - MAX_WAIT_FRACTION) * remaining_ms as f64) as u64)
     }
 }
 
@@ -72,11 +81,21 @@ struct Flow<K> {
     usage: f64,
     /// The recently queued blocks, with the same decay.
     arrivals: f64,
+    /// The recently refused rows, with the same decay.
+    refusals: f64,
+    /// The recent fraction of time with refusals.
+    overload_fraction: f64,
 }
 
 impl<K: Copy + Ord> Flow<K> {
     fn find_index(&self, key: K, demand: &RowDemand) -> Result<usize, usize> {
         (self.rows).binary_search_by_key(&(demand.cutoff, key), |row| (row.demand.cutoff, row.key))
+    }
+
+    fn get_first_cutoff(&self) -> Timestamp {
+        self.rows
+            .front()
+            .map_or(Timestamp(0), |row| row.demand.cutoff)
     }
 
     fn remove_at(&mut self, index: usize) -> Option<QueuedRow<K>> {
@@ -88,30 +107,47 @@ impl<K: Copy + Ord> Flow<K> {
 
 pub struct FairQueue<K> {
     flows: BTreeMap<FlowId, Flow<K>>,
+    now: Timestamp,
 }
 
 impl<K> Default for FairQueue<K> {
     fn default() -> Self {
         Self {
             flows: BTreeMap::new(),
+            now: Timestamp::default(),
         }
     }
 }
 
 /// Returns the sort key of a flow. The bits of non-negative floats have the order of their values.
-fn rank_flow<K>(id: &FlowId, flow: &Flow<K>) -> (RowClass, u64, Option<Timestamp>) {
+fn rank_flow<K: Copy + Ord>(
+    id: &FlowId,
+    flow: &Flow<K>,
+    now: Timestamp,
+) -> (RowClass, u64, Timestamp) {
+    let cutoff = flow.get_first_cutoff();
     (
         id.0,
-        flow.usage.to_bits(),
-        flow.rows.front().map(|row| row.demand.cutoff),
+        (flow.usage / compute_share(cutoff, now)).to_bits(),
+        cutoff,
     )
 }
 
+/// Returns the fraction of a full share that a flow gets whose first row has `cutoff`.
+fn compute_share(cutoff: Timestamp, now: Timestamp) -> f64 {
+    FULL_SHARE_MS as f64 / cutoff.get_ms_since(now).clamp(FULL_SHARE_MS, MIN_SHARE_MS) as f64
+}
+
 impl<K: Copy + Ord> FairQueue<K> {
-    pub fn advance_time(&mut self, elapsed_ms: u64) {
-        let decay = compute_decay(elapsed_ms, SMOOTHING_MS);
+    pub fn advance_time(&mut self, now: Timestamp) {
+        let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.now, now));
+        let [decay, slow_decay] = [SMOOTHING_MS, MEMORY_MS]
+            .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
         self.flows.retain(|_, flow| {
             (flow.usage, flow.arrivals) = (decay * flow.usage, decay * flow.arrivals);
+            flow.refusals *= decay;
+            flow.overload_fraction =
+                slow_decay * flow.overload_fraction + (1.0 - slow_decay) * flow.refusals.min(1.0);
             !flow.rows.is_empty() || flow.usage + flow.arrivals >= 1.0
         });
     }
@@ -122,6 +158,8 @@ impl<K: Copy + Ord> FairQueue<K> {
             queued_block_count: 0,
             usage: 0.0,
             arrivals: 0.0,
+            refusals: 0.0,
+            overload_fraction: 0.0,
         });
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         flow.rows.insert(index, row);
@@ -148,6 +186,11 @@ impl<K: Copy + Ord> FairQueue<K> {
             .sum()
     }
 
+    /// Returns the recently queued blocks per millisecond.
+    pub fn compute_arrival_rate(&self) -> f64 {
+        self.flows.values().map(|flow| flow.arrivals).sum::<f64>() / SMOOTHING_MS
+    }
+
     pub fn has_new_rows(&self) -> bool {
         (self.flows.iter()).any(|(id, flow)| id.0 == RowClass::New && !flow.rows.is_empty())
     }
@@ -156,7 +199,7 @@ impl<K: Copy + Ord> FairQueue<K> {
     /// in their permitted groups, and each bank's first.
     pub fn list_leading_rows(&self) -> Vec<QueuedRow<K>> {
         let mut flows = Vec::from_iter(self.flows.iter().filter(|(_, flow)| !flow.rows.is_empty()));
-        flows.sort_by_key(|(id, flow)| rank_flow(id, flow));
+        flows.sort_by_key(|(id, flow)| rank_flow(id, flow, self.now));
         let rows = flows
             .into_iter()
             .flat_map(|((_, bank), flow)| flow.rows.iter().take(bank.map_or(usize::MAX, |_| 1)));
@@ -177,8 +220,8 @@ impl<K: Copy + Ord> FairQueue<K> {
         );
         let mut rows = Vec::new();
         while rows.len() < MAX_ROW_COUNT
-            && let Some(flow_index) =
-                (0..flows.len()).min_by_key(|&index| rank_flow(flows[index].0, flows[index].1))
+            && let Some(flow_index) = (0..flows.len())
+                .min_by_key(|&index| rank_flow(flows[index].0, flows[index].1, self.now))
         {
             let ((_, bank), flow) = &mut flows[flow_index];
             let scanned_count = bank.map_or(usize::MAX, |_| MAX_ROW_COUNT);
@@ -196,26 +239,44 @@ impl<K: Copy + Ord> FairQueue<K> {
         rows
     }
 
-    /// Returns the blocks that are served up to and including the row `key`, if the other flows continue at their
-    /// arrival rates for `duration_ms`. Returns `None` if the row is not queued, or is among its bank's first.
-    pub fn predict_preceding_blocks(
-        &self,
+    /// Returns false if the row `key` is predicted to wait for too much of its `slack_ms`, if the other flows
+    /// keep their arrival rates. `predict_supply` returns the blocks that leave the queue in a given time.
+    pub fn review_row(
+        &mut self,
         key: K,
         demand: &RowDemand,
-        duration_ms: f64,
-    ) -> Option<f64> {
+        slack_ms: f64,
+        predict_supply: impl Fn(f64) -> f64,
+    ) -> bool {
         let own_id = get_flow_id(demand);
-        let own_flow = self.flows.get(&own_id)?;
-        let index = (own_flow.find_index(key, demand).ok())
-            .filter(|&index| index >= MIN_BANK_QUEUE_LENGTH)?;
+        let Some((own_flow, Ok(index))) =
+            (self.flows.get(&own_id)).map(|flow| (flow, flow.find_index(key, demand)))
+        else {
+            return true;
+        };
+        if (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - own_flow.overload_fraction) || index == 0
+        {
+            return true;
+        }
+        let wait_ms = slack_ms
+            * (PREDICTED_WAIT_FRACTION
+                - own_flow.overload_fraction * (PREDICTED_WAIT_FRACTION - OVERLOAD_WAIT_FRACTION));
         let own_block_count =
             own_flow.queued_block_count as f64 * (index + 1) as f64 / own_flow.rows.len() as f64;
-        let predict_blocks = |(id, flow): (&FlowId, &Flow<K>)| match id.0 < own_id.0 {
-            true => flow.queued_block_count as f64,
-            false => (flow.queued_block_count as f64 + flow.arrivals * duration_ms / SMOOTHING_MS)
-                .min(own_block_count),
+        let own_share = compute_share(demand.cutoff, self.now);
+        let predict_blocks = |(id, flow): (&FlowId, &Flow<K>)| match id.0.cmp(&own_id.0) {
+            Ordering::Less => flow.queued_block_count as f64,
+            Ordering::Equal => {
+                (flow.queued_block_count as f64 + flow.arrivals * wait_ms / SMOOTHING_MS).min(
+                    own_block_count
+                        * (compute_share(flow.get_first_cutoff(), self.now) / own_share).min(1.0),
+                )
+            }
+            Ordering::Greater => 0.0,
         };
-        let flows = self.flows.iter().filter(|(id, _)| id.0 <= own_id.0);
-        Some(flows.map(predict_blocks).sum())
+        let is_in_time =
+            self.flows.iter().map(predict_blocks).sum::<f64>() <= predict_supply(wait_ms);
+        (self.flows.entry(own_id)).and_modify(|flow| flow.refusals += f64::from(!is_in_time));
+        is_in_time
     }
 }

@@ -46,7 +46,6 @@ pub struct PendingRows<K> {
     ready_keys: BTreeSet<(bool, Timestamp, K)>,
     reservations: BTreeMap<GroupId, Reservation>,
     bank_row_counts: BTreeMap<BankId, u64>,
-    contribution_count: u64,
 }
 
 impl<K> Default for PendingRows<K> {
@@ -57,7 +56,6 @@ impl<K> Default for PendingRows<K> {
             ready_keys: BTreeSet::new(),
             reservations: BTreeMap::new(),
             bank_row_counts: BTreeMap::new(),
-            contribution_count: 0,
         }
     }
 }
@@ -65,12 +63,6 @@ impl<K> Default for PendingRows<K> {
 impl<K: Copy + Ord> PendingRows<K> {
     fn update_sums(&mut self, demand: &RowDemand, stage: Stage, apply: fn(&mut u64, u64)) {
         apply(self.bank_row_counts.entry(demand.bank).or_default(), 1);
-        if let Stage::Collecting(_) = stage {
-            apply(
-                &mut self.contribution_count,
-                demand.contributor_count as u64,
-            );
-        }
         if let Stage::Collecting(batch) | Stage::Ready(batch) = stage {
             let reservation = self.reservations.entry(batch.group).or_default();
             apply(&mut reservation.row_count, 1);
@@ -121,11 +113,6 @@ impl<K: Copy + Ord> PendingRows<K> {
 
     pub fn get_reservation(&self, group: GroupId) -> Reservation {
         self.reservations.get(&group).copied().unwrap_or_default()
-    }
-
-    /// Returns the contributions that are being collected.
-    pub fn get_contribution_count(&self) -> u64 {
-        self.contribution_count
     }
 }
 

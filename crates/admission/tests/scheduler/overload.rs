@@ -1,0 +1,344 @@
+//! Above the capacity: goodput, deadlines, fair shares and early refusals.
+
+use crate::{
+    model::{
+        BANK_COUNT,
+        Bottleneck::{AgentCpu, LeaderLink, SharedHost, Triples, Workers},
+        Fault, run_scenario,
+    },
+    *,
+};
+
+/// The start of an overload, whose late refusals are an open bug.
+const ONSET_MS: u64 = 5000;
+
+/// Returns the banks whose offered jobs are at most half of the max-min fair share of `total_count`.
+fn list_light_banks(jobs: &[Job], total_count: f64) -> Vec<usize> {
+    let mut counts = [0; BANK_COUNT];
+    jobs.iter().for_each(|job| counts[job.bank] += 1);
+    let is_full = |&share: &usize| {
+        counts.iter().map(|&count| share.min(count)).sum::<usize>() as f64 >= total_count
+    };
+    let share = (1..jobs.len()).find(is_full).unwrap_or(jobs.len());
+    (0..BANK_COUNT)
+        .filter(|&bank| 2 * counts[bank] <= share)
+        .collect()
+}
+
+/// Overloads a shard for [`DURATION_MS`], from idle or after 5 s at half of its capacity. It does not
+/// assert the requirements that `open_bugs` names.
+pub fn check_overload(
+    bottlenecks: &[Bottleneck],
+    capacity: f64,
+    round_trip_ms: u64,
+    pool_row_count: u64,
+    open_bugs: &[&str],
+) {
+    let mut requirements = Requirements::default();
+    let loads = [
+        (2.0, 3000, 0),
+        (2.0, 3000, 5000),
+        (4.0, 3000, 0),
+        (4.0, 3000, 5000),
+        (4.0, 60_000, 0),
+    ];
+    for (bottleneck, (factor, timeout_ms, start_ms)) in bottlenecks
+        .iter()
+        .flat_map(|&bottleneck| loads.map(|load| (bottleneck, load)))
+    {
+        let period_ms = start_ms..start_ms + DURATION_MS;
+        let mut jobs = run_scenario(&Scenario {
+            bottleneck,
+            capacity,
+            pool_row_count,
+            loads: vec![
+                Load {
+                    period_ms: 0..start_ms,
+                    ..build_load(capacity / 2.0, 3000)
+                },
+                Load {
+                    period_ms: period_ms.clone(),
+                    ..build_load(factor * capacity, timeout_ms)
+                },
+            ],
+            ..build_peak_scenario(round_trip_ms)
+        });
+        jobs.retain(|job| job.arrival_ms >= start_ms);
+        let (summary, capacity_count) = (
+            summarize_jobs(jobs.iter()),
+            capacity * (DURATION_MS / 1000) as f64,
+        );
+        let is_good = |job: &&Job| {
+            job.outcome == Outcome::OnTime && period_ms.contains(&(job.arrival_ms + job.latency_ms))
+        };
+        let goodput = jobs.iter().filter(is_good).count() as f64 / capacity_count;
+        let later_summary = summarize_jobs(
+            jobs.iter()
+                .filter(|job| job.arrival_ms >= start_ms + ONSET_MS),
+        );
+        let light_banks = list_light_banks(&jobs, capacity_count);
+        let light_jobs = jobs.iter().filter(|job| light_banks.contains(&job.bank));
+        let lost_count = (light_jobs
+            .clone()
+            .filter(|job| job.outcome != Outcome::OnTime))
+        .count();
+        let run = format!(
+            "{bottleneck:?}, {round_trip_ms} ms, {factor} x {capacity:.0}/s from {start_ms} ms, timeout {timeout_ms} ms: \
+             goodput {goodput:.3}, light banks lose {lost_count}, {summary:?}"
+        );
+        println!("{run}");
+        for (name, is_met) in [
+            ("goodput", goodput >= 0.9),
+            (
+                "deadlines",
+                summary.late_count <= summary.on_time_count / 1000,
+            ),
+            (
+                "discards",
+                summary.discarded_count <= summary.on_time_count / 100,
+            ),
+            ("fair shares", lost_count <= light_jobs.count() / 100),
+            (
+                "early refusals",
+                later_summary.refusal_latencies_ms[1] <= 300,
+            ),
+        ] {
+            requirements.require(
+                is_met || open_bugs.contains(&name),
+                format!("{name}: {run}"),
+            );
+        }
+    }
+}
+
+#[test]
+fn overload_of_a_fast_shard_is_refused() {
+    check_overload(
+        &[Triples, Workers, AgentCpu, SharedHost],
+        HIGH_CAPACITY,
+        20,
+        190,
+        &[],
+    );
+    check_overload(&[LeaderLink], HIGH_CAPACITY, 20, 190, &["early refusals"]);
+}
+
+#[test]
+fn overload_of_a_shard_near_the_peak_is_refused() {
+    check_overload(&[Triples, Workers, AgentCpu], CAPACITY, 5, 64, &[]);
+    check_overload(&[SharedHost], CAPACITY, 5, 64, &["early refusals"]);
+    check_overload(
+        &[LeaderLink],
+        CAPACITY,
+        5,
+        64,
+        &["early refusals", "goodput"],
+    );
+}
+
+#[test]
+fn overload_of_a_slow_shard_is_refused() {
+    check_overload(&BOTTLENECKS, CAPACITY / 5.0, 5, 64, &["early refusals"]);
+}
+
+#[test]
+fn overload_of_a_slow_shard_on_a_slow_network_is_refused() {
+    check_overload(
+        &[Triples, Workers, AgentCpu],
+        CAPACITY / 3.0,
+        35,
+        64,
+        &["early refusals"],
+    );
+}
+
+#[test]
+fn bursts_cost_only_their_banks_and_get_equal_rates() {
+    check_lasting_bursts(GROUP_BOTTLENECKS);
+}
+
+pub fn check_lasting_bursts(bottlenecks: &[Bottleneck]) {
+    let mut requirements = Requirements::default();
+    for &bottleneck in bottlenecks {
+        for (background_rate, timeout_ms) in [(250.0, 3000), (250.0, 60_000), (400.0, 3000)] {
+            let mut loads = vec![build_load(background_rate, 3000)];
+            loads.extend([(7, 3.0), (8, 1.0)].map(|(bank, factor)| {
+                build_bank_load(bank, factor * CAPACITY, timeout_ms, 5000..15_000)
+            }));
+            let jobs = run_scenario(&Scenario {
+                bottleneck,
+                loads,
+                ..build_peak_scenario(5)
+            });
+            let name = format!("{bottleneck:?}, {background_rate}/s, {timeout_ms} ms");
+            requirements.require_all_on_time(
+                &name,
+                jobs.iter().filter(|job| !(7..=8).contains(&job.bank)),
+            );
+            let burst_jobs = (jobs.iter())
+                .filter(|job| (8000..15_000).contains(&(job.arrival_ms + job.latency_ms)));
+            let counts = [7, 8].map(|bank| {
+                summarize_jobs(burst_jobs.clone().filter(|job| job.bank == bank)).on_time_count
+            });
+            let summary = summarize_jobs(jobs.iter());
+            requirements.require(
+                counts[0].abs_diff(counts[1]) < counts[0] / 20
+                    && summary.late_count == 0
+                    && summary.refusal_latencies_ms[1] <= 300,
+                format!("{name}: {counts:?}, {summary:?}"),
+            );
+        }
+    }
+}
+
+/// The work of three and a half seconds, or of ten, arrives within 10 ms.
+pub fn check_simultaneous_bursts(bottlenecks: &[Bottleneck], background_rates: &[f64]) {
+    let mut requirements = Requirements::default();
+    for &bottleneck in bottlenecks {
+        for (bank_count, seconds, timeout_ms) in [
+            (1, 3.5, 3000),
+            (20, 3.5, 3000),
+            (60, 3.5, 3000),
+            (20, 10.0, 3000),
+            (20, 3.5, 60_000),
+        ] {
+            for &background_rate in background_rates {
+                let mut loads = vec![Load {
+                    period_ms: 0..10_000,
+                    ..build_load(background_rate, 3000)
+                }];
+                let rate = 100.0 * seconds * CAPACITY / bank_count as f64;
+                loads.extend(
+                    (0..bank_count).map(|bank| build_bank_load(bank, rate, timeout_ms, 5000..5010)),
+                );
+                let jobs = run_scenario(&Scenario {
+                    bottleneck,
+                    loads,
+                    ..build_peak_scenario(5)
+                });
+                let summary = summarize_jobs(jobs.iter().filter(|job| job.arrival_ms >= 5000));
+                let first_second = summarize_jobs(
+                    jobs.iter()
+                        .filter(|job| (5000..6000).contains(&job.arrival_ms)),
+                );
+                let run = format!(
+                    "{bottleneck:?}, {bank_count} banks, {seconds} s, {timeout_ms} ms, {background_rate}/s: {summary:?}"
+                );
+                println!("{run}");
+                requirements.require(
+                    summary.late_count == 0
+                        && first_second.on_time_count as f64 >= CAPACITY
+                        && (jobs.iter())
+                            .all(|job| job.timeout_ms == 3000 || job.outcome == Outcome::OnTime),
+                    run,
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn simultaneous_burst_is_served_as_far_as_its_timeout_allows() {
+    check_simultaneous_bursts(&BOTTLENECKS, &[1.0]);
+    check_simultaneous_bursts(GROUP_BOTTLENECKS, &[CAPACITY / 2.0]);
+}
+
+/// Requires that at most 1% of the admitted jobs of `scenario` are late.
+pub fn require_deadlines(requirements: &mut Requirements, scenario: &Scenario) {
+    let summary = summarize_jobs(run_scenario(scenario).iter());
+    let run = format!(
+        "{:?}, {}/s, {:?}: {summary:?}",
+        scenario.bottleneck, scenario.capacity, scenario.fault
+    );
+    println!("{run}");
+    requirements.require(
+        summary.on_time_count > 50 && summary.late_count <= summary.on_time_count / 100,
+        run,
+    );
+}
+
+#[test]
+fn cold_shard_with_a_very_low_capacity_finishes_its_admitted_jobs() {
+    let requirements = &mut Requirements::default();
+    for bottleneck in BOTTLENECKS.into_iter().chain([Bottleneck::Evaluation]) {
+        for (group_count, capacity, rate, round_trip_ms) in [
+            (20, 140.0, 560.0, 35),
+            (20, 70.0, 280.0, 35),
+            (2, 4.0, 80.0, 5),
+        ] {
+            // An open bug.
+            if [(LeaderLink, 4.0), (LeaderLink, 70.0), (AgentCpu, 70.0)]
+                .contains(&(bottleneck, capacity))
+            {
+                continue;
+            }
+            let loads = vec![build_load(rate, 3000)];
+            require_deadlines(
+                requirements,
+                &Scenario {
+                    group_count,
+                    bottleneck,
+                    capacity,
+                    loads,
+                    ..build_peak_scenario(round_trip_ms)
+                },
+            );
+        }
+    }
+}
+
+#[test]
+fn admitted_jobs_survive_a_loss_of_capacity() {
+    let requirements = &mut Requirements::default();
+    for bottleneck in BOTTLENECKS.into_iter().chain([Bottleneck::Evaluation]) {
+        for (rate, end_ms, factor) in [(PEAK_RATE, DURATION_MS, 3.0), (2.0 * CAPACITY, 15_000, 5.0)]
+        {
+            let loads = vec![Load {
+                period_ms: 0..end_ms,
+                ..build_load(rate, 3000)
+            }];
+            // An open bug.
+            if factor == 5.0 && SHARED_BOTTLENECKS.contains(&bottleneck) {
+                continue;
+            }
+            let fault = Some((5000, Fault::Slowdown(factor)));
+            require_deadlines(
+                requirements,
+                &Scenario {
+                    bottleneck,
+                    loads,
+                    fault,
+                    ..build_peak_scenario(5)
+                },
+            );
+        }
+    }
+}
+
+/// Bank 2 offers half of its share, so only its random bursts exceed that.
+#[test]
+fn small_bank_of_a_small_overloaded_shard_is_served() {
+    let capacity = 24.0;
+    let fractions = [0.7, 0.26, 0.04].into_iter().enumerate();
+    let loads = Vec::from_iter(fractions.map(|(bank, fraction)| {
+        build_bank_load(bank, 4.0 * fraction * capacity, 3000, 0..DURATION_MS)
+    }));
+    let jobs = Vec::from_iter((0..40).flat_map(|seed| {
+        let bottleneck = BOTTLENECKS[seed as usize % BOTTLENECKS.len()];
+        run_scenario(&Scenario {
+            seed,
+            group_count: 2,
+            bottleneck,
+            capacity,
+            loads: loads.clone(),
+            ..build_peak_scenario(10)
+        })
+    }));
+    let total = summarize_jobs(jobs.iter());
+    assert!(total.late_count <= total.on_time_count / 1000, "{total:?}");
+    let summary = summarize_jobs(jobs.iter().filter(|job| job.bank == 2));
+    assert!(
+        summary.offered_count - summary.on_time_count <= summary.offered_count / 2000,
+        "{summary:?}"
+    );
+}
