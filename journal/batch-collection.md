@@ -24,3 +24,18 @@ their allocations. Nothing has been tuned. Two leads:
 
 - A batch decides every row again at each vote if all its open agents are late. That benchmark sends no heartbeats, so all are. `describe_absence`, `decide_progress` and probably much of the allocation are that case.
 - Each call is a boxed future with a timer and a wake-up of its own, about 7%.
+
+## Banks whose heartbeats arrive, and whose calls or inputs do not
+
+The fault matrix's `agent.large-packets` had 21 of 271 checks on time, mostly with 424. The agent's heartbeats are small and pass, so the leader never confirmed that the bank was late.
+That confirmation existed because a *submitter* cannot be trusted to say that a bank is silent. The leader makes the calls itself, so an exchange without any vote for the row's whole collection time now
+confirms it too. A deferred row has had a vote, so a submitter cannot cause this. A count for the whole agent does not suffice: each new connection passes some small frames, and resets it.
+For the same reason an agent has a queue only if it answers in order.
+
+A bank could also vote and send no input. The members then released the rows, the bank voted again, and six leases later the job expired.
+
+| Option | Why not |
+|---|---|
+| Members acknowledge each input before the lease | One more hop for every check, and 180 more messages for each batch |
+| Leave the bank out after a release | One worker could make any bank missing |
+| **After a failed fetch, the leader carries that bank's inputs** | Chosen. It costs that bank's batches one round trip, and a worker's false request no more than that. |

@@ -389,7 +389,12 @@ impl<K: Copy + Ord> Scheduler<K> {
 
     /// Returns when the next batch for a group is due. Each batch costs every bank a wake-up and an fsync, so the
     /// interval grows with the load, unless the batch cannot grow.
-    fn compute_batch_time(&self, load: &ShardLoad, group_index: usize) -> Timestamp {
+    fn compute_batch_time(
+        &self,
+        load: &ShardLoad,
+        group_index: usize,
+        call_count: usize,
+    ) -> Timestamp {
         let (row_count, block_count) = (
             self.rows.queue.count_rows() as u64,
             self.rows.queue.count_blocks(),
@@ -413,8 +418,10 @@ impl<K: Copy + Ord> Scheduler<K> {
             group.measure_utilization()
         };
         let rotation_ms = MAX_INTERVAL_MS.min(2.0 * QUEUE_MS / load.groups.len() as f64);
+        // A slow bank must not delay the rows that name a few others.
+        let width = (INTERVAL_MS_PER_BANK * call_count as f64 / BASE_INTERVAL_MS).min(1.0);
         let interval_ms = (self.base_interval_ms)
-            .max(load.delays.vote_ms / CONCURRENT_BATCH_COUNT)
+            .max(width * load.delays.vote_ms / CONCURRENT_BATCH_COUNT)
             .max(rotation_ms * usage.powi(2))
             .min(MAX_INTERVAL_MS);
         match self.last_batches.values().max() {
@@ -444,7 +451,8 @@ impl<K: Copy + Ord> Scheduler<K> {
             self.request_poll(now.add_ms(MAX_INTERVAL_MS as u64));
             return false;
         };
-        let due_at = self.compute_batch_time(load, index);
+        let call_counts = leading_rows.iter().map(|row| row.demand.contributor_count);
+        let due_at = self.compute_batch_time(load, index, call_counts.sum());
         if now < due_at {
             self.request_poll(due_at);
             return false;

@@ -3,8 +3,13 @@
 use std::time::Duration;
 
 use bulwark_consensus::NetworkError;
+use bulwark_messages::batch_api::MemberMessage;
 use bulwark_transport::{Channel, Network};
-use bulwark_types::ids::{AgentId, NodeId, WorkerId};
+use bulwark_types::{
+    GROUP_SIZE,
+    ids::{AgentId, GroupId, NodeId, WorkerId},
+    wire,
+};
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 
@@ -21,6 +26,16 @@ pub trait BatchNetwork: Send + Sync {
 
     /// Queues an encoded `MemberMessage`, which may be lost.
     fn send_to_worker(&self, worker: WorkerId, message: Bytes);
+}
+
+impl dyn BatchNetwork {
+    /// Sends `message` to each member of `group` whose bit is set in `member_mask`.
+    pub(crate) fn send_to_members(&self, group: GroupId, member_mask: u8, message: &MemberMessage) {
+        let message = wire::encode(message);
+        for member in (0..GROUP_SIZE as u8).filter(|member| member_mask >> member & 1 == 1) {
+            self.send_to_worker(WorkerId { group, member }, message.clone());
+        }
+    }
 }
 
 impl BatchNetwork for Network {

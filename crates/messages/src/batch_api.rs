@@ -11,7 +11,7 @@ use bulwark_types::{
         RowSet, WrappedKey,
     },
     book::BookClaim,
-    ids::{Digest, FencingToken},
+    ids::{BankId, Digest, FencingToken},
     job::JobHeader,
     time::Timestamp,
     wire,
@@ -186,5 +186,14 @@ pub enum MemberMessage {
         lease_digest: Digest,
         /// The rows whose validity and verdict may be opened.
         admitted_rows: RowSet,
+    },
+    /// From the leader, for a bank whose inputs have not reached their members.
+    ForwardedInput {
+        /// The bank that sealed it.
+        bank: BankId,
+        /// As in [`Self::Input`].
+        lifetime_ms: u32,
+        /// The input.
+        input: BatchInput,
     },
 }

@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 
 use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
-use bulwark_types::{book::BookRecord, ids::BankId, time::Timestamp};
+use bulwark_types::{book::BookRecord, ids::BankId, outage::MIN_DOWN_DELAY, time::Timestamp};
 
 use crate::{
     timing::{
-        BYPASS_DURATION_MS, HEDGE_LATENCY_FACTOR, LATENCY_SAMPLE_COUNT, MAX_OPEN_CALL_COUNT,
-        MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS, SILENCE_MS,
+        BYPASS_DURATION_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_SAMPLE_COUNT,
+        MAX_OPEN_CALL_COUNT, MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS,
+        SILENCE_MS,
     },
     view::{AgentStatus, BankView},
 };
@@ -82,6 +83,10 @@ pub(crate) struct Agent {
     proven_route: Option<Route>,
     /// Of the last response to a call without `may_wait`.
     latency_ms: u64,
+    /// When the call of the last direct response was sent.
+    answered_call_time: Timestamp,
+    /// The first and the last call without `may_wait` after the last response, by any path.
+    unanswered_call_times: Option<(Timestamp, Timestamp)>,
     /// The arrival and the latency of the last positions.
     last_contribution: Option<(Timestamp, u64)>,
     bypassed_until: Timestamp,
@@ -94,6 +99,25 @@ impl Agent {
 
     pub fn is_late(&self) -> bool {
         self.status.delay_ms > 0
+    }
+
+    /// Returns for how long the agent has answered none of its calls. Heartbeats can pass a link that calls do not.
+    pub fn measure_silence_ms(&self, now: Timestamp) -> u64 {
+        (self.unanswered_call_times)
+            .filter(|(_, last_time)| now < last_time.add_ms(LATE_RESPONSE_MS))
+            .map_or(0, |(first_time, _)| now.get_ms_since(first_time))
+    }
+
+    /// Returns whether the heartbeats or the calls show a fault of the agent.
+    pub fn has_fault(&self, now: Timestamp) -> bool {
+        self.is_late() || self.measure_silence_ms(now) >= MIN_DOWN_DELAY.as_millis() as u64
+    }
+
+    fn set_status(&mut self, status: AgentStatus) {
+        if self.is_late() && status.delay_ms == 0 {
+            self.unanswered_call_times = None;
+        }
+        self.status = status;
     }
 
     pub fn is_unreachable(&self, now: Timestamp) -> bool {
@@ -115,7 +139,9 @@ impl Agent {
     /// whose figure is up to two intervals old, pass no such queue.
     pub fn has_queue(&self, asked_at: Timestamp) -> bool {
         let explained_ms = u64::from(self.status.delay_ms) * 5 / 4 + 2 * HEARTBEAT_INTERVAL_MS;
-        let has_progressed = self.get_link(Path::Direct).responded_at > asked_at;
+        // A queue does not answer a much later call first.
+        let has_progressed = self.get_link(Path::Direct).responded_at > asked_at
+            && self.answered_call_time <= asked_at.add_ms(SILENCE_MS);
         (self.status.is_saturated && !self.is_late())
             || (self.latency_ms > explained_ms && has_progressed)
     }
@@ -126,7 +152,10 @@ impl Agent {
         let proven_ms = (self.last_contribution).map_or(u64::MAX, |(time, latency_ms)| {
             latency_ms.max(now.get_ms_since(time))
         });
-        proven_ms.min(self.status.delay_ms.into())
+        proven_ms.min(
+            self.measure_silence_ms(now)
+                .max(self.status.delay_ms.into()),
+        )
     }
 
     /// Returns when to ask through a follower too, at the latest at `last_hedge_time`. `None` if that
@@ -161,7 +190,10 @@ impl Agent {
     }
 
     /// A follower is used for as long as it brings responses.
-    pub fn start_call(&mut self, path: Path, now: Timestamp) -> Route {
+    pub fn start_call(&mut self, path: Path, may_wait: bool, now: Timestamp) -> Route {
+        if !may_wait {
+            self.unanswered_call_times = Some((now.subtract_ms(self.measure_silence_ms(now)), now));
+        }
         let link = &mut self.links[path as usize];
         link.open_call_count += 1;
         link.called_at = now;
@@ -190,13 +222,20 @@ impl Agent {
     pub fn record_response(
         &mut self,
         route: Route,
-        latency_ms: Option<u64>,
+        may_wait: bool,
+        sent_at: Timestamp,
         now: Timestamp,
     ) -> bool {
-        if let Route::Relayed(number) = route {
-            (self.follower_number, self.proven_route) = (number, Some(route));
+        match route {
+            Route::Direct => self.answered_call_time = sent_at,
+            Route::Relayed(number) => {
+                (self.follower_number, self.proven_route) = (number, Some(route))
+            }
         }
-        self.latency_ms = latency_ms.unwrap_or(self.latency_ms);
+        if !may_wait {
+            self.latency_ms = now.get_ms_since(sent_at);
+        }
+        self.unanswered_call_times = None;
         let link = &mut self.links[route.get_path() as usize];
         let was_limited = link.get_next_call_time(now) > now;
         link.open_call_count -= 1;
@@ -274,8 +313,8 @@ impl Banks {
     }
 
     pub fn apply_views(&mut self, views: &BTreeMap<BankId, BankView>) {
-        for agent in self.banks.values_mut().flat_map(|bank| &mut bank.agents) {
-            agent.status = DOWN_STATUS;
+        for (_, bank) in (self.banks.iter_mut()).filter(|(id, _)| !views.contains_key(id)) {
+            (bank.agents.iter_mut()).for_each(|agent| agent.set_status(DOWN_STATUS));
         }
         let mut late_count = 0;
         for (&id, view) in views {
@@ -283,8 +322,8 @@ impl Banks {
             bank.book = view.book;
             let agent_count = bank.agents.len().max(view.agents.len());
             bank.agents.resize_with(agent_count, Agent::default);
-            for (agent, &status) in bank.agents.iter_mut().zip(&view.agents) {
-                agent.status = status;
+            for (index, agent) in bank.agents.iter_mut().enumerate() {
+                agent.set_status(view.agents.get(index).copied().unwrap_or(DOWN_STATUS));
             }
             late_count += usize::from(bank.agents.iter().all(Agent::is_late));
         }

@@ -415,7 +415,7 @@ impl Batch {
         let (is_overloaded, is_widespread) =
             (context.is_overloaded, context.banks.is_lateness_widespread);
         let is_overload_cause =
-            |agent: &Agent| is_overloaded && (is_widespread || !agent.is_late());
+            |agent: &Agent| is_overloaded && (is_widespread || !agent.has_fault(now));
         let absences = Vec::from_iter(
             (self.sources.values())
                 .filter(|source| source.uncounted_rows.contains(index))

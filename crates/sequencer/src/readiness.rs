@@ -1,7 +1,7 @@
 //! Decides a row that lacks some inputs. `docs/consortium-checks.md` has the rules.
 //!
-//! Invariant: a bank is missing only if each of its agents has reported an outage or is late by its heartbeats.
-//! Neither a refusal nor an overload makes it missing.
+//! Invariant: a bank is missing only if each of its agents has reported an outage, is late by its heartbeats, or
+//! has left the leader's calls unanswered for the whole collection time. Neither a refusal nor an overload makes it missing.
 
 use bulwark_admission::Refusal;
 use bulwark_messages::{
@@ -220,7 +220,12 @@ impl OpenRow<'_> {
             _ => {}
         }
         let min_delay_ms = compute_collection_time_ms(header.deadline.get_ms_since(now));
+        let min_silence_ms = match is_new {
+            true => self.row.get_collection_ms(),
+            false => min_delay_ms,
+        };
         let is_confirmed = absence.delay_ms >= min_delay_ms.max(MIN_OUTAGE_DELAY_MS.into())
+            || absence.silence_ms >= min_silence_ms.max(MIN_OUTAGE_DELAY_MS.into())
             || (bank == header.submitter && now >= wait.end && !absence.has_outdated_book);
         let has_waited = now >= wait.omission_time
             || (is_new && (absence.has_all_answers || (skips_down_banks && self.is_down(absence))));

@@ -55,6 +55,10 @@ pub struct AgentCall {
     pub request: [Bytes; 2],
     /// After this time the call must fail.
     pub timeout_ms: u64,
+    /// The group whose members get the input.
+    pub group: GroupId,
+    /// Bit `i` is set if member `i` gets it.
+    pub member_mask: u8,
 }
 
 /// Identifies a call. It cannot be copied, so each call ends once.
@@ -207,8 +211,7 @@ impl<K: Copy + Ord> Sequencer<K> {
         match &vote {
             None => agent.record_failure(call.route.get_path(), call.sent_at, now),
             Some(vote) => {
-                has_recovered =
-                    agent.record_response(call.route, (!call.may_wait).then_some(latency_ms), now);
+                has_recovered = agent.record_response(call.route, call.may_wait, call.sent_at, now);
                 if call.kind == InputKind::Positions
                     && list_failed_rows(&vote.failures) != call.rows
                 {
@@ -463,6 +466,8 @@ impl<K: Copy + Ord> Sequencer<K> {
                 route: call.route,
                 request: batch.encode_request(&call, &self.context),
                 timeout_ms: batch.compute_timeout_ms(&call),
+                group: batch.header.group,
+                member_mask: batch.member_mask,
                 id: CallId {
                     batch_sequence: sequence,
                     call,

@@ -51,6 +51,8 @@ pub(crate) struct Absence<'a> {
     pub known_delay_ms: u64,
     /// By the newest heartbeats.
     pub delay_ms: u64,
+    /// For how long the leader's own calls have had no answer.
+    pub silence_ms: u64,
     /// Whether each agent that lacks the submitter's key reports that it is isolated.
     pub is_isolated: bool,
     /// Whether less load would bring an answer.
@@ -86,6 +88,13 @@ impl Exchange {
             .iter()
             .find(|(rows, _)| rows.contains(row_index));
         entry.map(|(_, failure)| failure)
+    }
+
+    /// Returns for how long the agent has been asked without any vote.
+    fn measure_silence_ms(&self, now: Timestamp) -> u64 {
+        (self.asked_at)
+            .filter(|_| self.voted_at.is_none() && self.outdated_book_count == 0)
+            .map_or(0, |asked_at| now.get_ms_since(asked_at))
     }
 
     /// Returns whether the agent is silent or has an outage. A refusal concerns one row.
@@ -204,7 +213,7 @@ impl Source {
                     if rows.is_empty() {
                         continue;
                     }
-                    let route = agent.start_call(path, now);
+                    let route = agent.start_call(path, may_wait, now);
                     if path == Path::Relayed {
                         exchange.relayed_call = Some((route, now));
                     }
@@ -332,6 +341,7 @@ impl Source {
             has_outdated_book: false,
             known_delay_ms: u64::MAX,
             delay_ms: u64::MAX,
+            silence_ms: u64::MAX,
             is_isolated: true,
             is_busy: false,
             is_stalled: true,
@@ -349,6 +359,9 @@ impl Source {
             if failure.is_none_or(is_lateness) {
                 absence.known_delay_ms = absence.known_delay_ms.min(exchange.known_delay_ms);
                 absence.delay_ms = absence.delay_ms.min(agent.status.delay_ms.into());
+                let silence_ms = exchange.measure_silence_ms(now);
+                absence.silence_ms =
+                    (absence.silence_ms).min(silence_ms.max(agent.measure_silence_ms(now)));
                 absence.is_busy |= !agent.is_unreachable(now)
                     && (agent.has_queue(exchange.asked_at.unwrap_or(now))
                         || is_overload_cause(agent));

@@ -133,7 +133,7 @@ fn lost_start_or_commit_costs_one_plan_timeout() {
             _ if is_one_member && recipient != member => true,
             MemberMessage::Start { .. } => !loses_start,
             MemberMessage::Commit { .. } => loses_start,
-            MemberMessage::Input { .. } => true,
+            MemberMessage::Input { .. } | MemberMessage::ForwardedInput { .. } => true,
         });
         let batch = world.build_batch(3);
         world.submit_batch(batch);

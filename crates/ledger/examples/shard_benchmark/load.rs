@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use bulwark_deploy::LocalCluster;
 use bulwark_ledger::testing::{build_callback_poll, build_job_id};
+use bulwark_messages::heartbeat::Heartbeat;
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, CallbackId, JobRecord, JobState, LedgerRequest, LedgerResponse,
     MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
@@ -130,6 +131,7 @@ impl Load {
         });
         (0..BACKLOG_BANK.0)
             .for_each(|bank| spawn_checked(load.clone().deliver_callbacks(BankId(bank))));
+        (0..BANK_COUNT).for_each(|bank| spawn_checked(load.clone().send_heartbeats(BankId(bank))));
         sleep(Duration::from_millis(2 * REPORT_INTERVAL_MS)).await;
         Ok(load)
     }
@@ -152,6 +154,13 @@ impl Load {
         match reply.await?.response {
             LedgerResponse::Bank(response) => Ok(response),
             response => bail!("unexpected {response:?}"),
+        }
+    }
+
+    /// Without heartbeats, the leader takes a bank to be down.
+    async fn send_heartbeats(self: Arc<Self>, bank: BankId) -> Result<()> {
+        loop {
+            (self.call_as_bank(bank, BankRequest::Heartbeat(Heartbeat::default()))).await?;
         }
     }
 

@@ -2,23 +2,13 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use bulwark_messages::{
-    batch_api::{CollectionRequest, CollectionResponse},
-    ledger_api::LEASE_DURATION_MS,
-};
 use bulwark_sequencer::Route;
-use bulwark_types::{
-    batch::BatchInput,
-    ids::{AgentId, Digest},
-    wire,
-};
+use bulwark_types::ids::AgentId;
 use bytes::Bytes;
 use futures::FutureExt;
 
 use super::{Ledger, MAX_WAIT_MS};
 use crate::peer::{PeerRequest, PeerResponse, call_peer};
-
-const FETCH_TIMEOUT: Duration = Duration::from_millis(2 * LEASE_DURATION_MS);
 
 impl Ledger {
     /// Returns the future of the response to the parts of `request`, which is `None` after any failure.
@@ -71,21 +61,6 @@ impl Ledger {
         {
             Ok(response) => PeerResponse::AgentResponse(response),
             Err(error) => PeerResponse::Failed(error.to_string()),
-        }
-    }
-
-    /// Returns the input with `digest`, if `agent` answers and still has it. Only its members can read it.
-    pub(super) async fn fetch_input(&self, agent: AgentId, digest: Digest) -> Option<BatchInput> {
-        let request = [
-            Bytes::new(),
-            wire::encode(&CollectionRequest::FetchInput(digest)),
-        ];
-        let response = self.batch_network.call_agent(agent, request, FETCH_TIMEOUT);
-        match wire::decode(&response.await.ok()?).ok()? {
-            CollectionResponse::Input(input) => {
-                input.filter(|input| input.compute_digest() == digest)
-            }
-            _ => None,
         }
     }
 }

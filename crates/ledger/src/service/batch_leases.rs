@@ -8,13 +8,7 @@ use bulwark_messages::{
     batch_api::MemberMessage,
     ledger_api::{JobRecord, JobState},
 };
-use bulwark_types::{
-    GROUP_SIZE,
-    batch::{BatchLease, RowSet},
-    ids::WorkerId,
-    wire,
-};
-use bytes::Bytes;
+use bulwark_types::batch::{BatchLease, RowSet};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 
@@ -34,24 +28,12 @@ pub(super) struct LeaseProposal {
     pub commit: BoxFuture<'static, Result<Vec<(usize, RowResult)>, RequestError>>,
 }
 
-fn send_to_members(
-    send_to_worker: &impl Fn(WorkerId, Bytes),
-    lease: &BatchLease,
-    message: &MemberMessage,
-) {
-    let (group, message) = (lease.header.group, wire::encode(message));
-    for member in (0..GROUP_SIZE as u8).filter(|member| lease.member_mask >> member & 1 == 1) {
-        send_to_worker(WorkerId { group, member }, message.clone());
-    }
-}
-
 impl Ledger {
     /// Queues the commands that lease the rows of `request`. It fails unless this replica still leads
     /// in the term of their batch.
     pub(super) fn propose_lease(
         &self,
         request: LeaseRequest,
-        send_to_worker: impl Fn(WorkerId, Bytes) + Send + 'static,
     ) -> Result<LeaseProposal, RequestError> {
         let (term, settings) = (request.header.id.term, self.get_settings());
         let settings = LeaseSettings {
@@ -59,6 +41,10 @@ impl Ledger {
             fee_cents: settings.fee_cents,
             clock_skew_bound_ms: settings.clock_skew_bound_ms,
             seed: self.challenge_seed,
+        };
+        let network = self.batch_network.clone();
+        let send_to_members = move |lease: &BatchLease, message: &MemberMessage| {
+            network.send_to_members(lease.header.group, lease.member_mask, message)
         };
         // The lock also keeps the commands in the order of their tokens.
         let mut assigner = self.lease_assigner.lock();
@@ -77,7 +63,7 @@ impl Ledger {
                     lease: lease.clone(),
                     admitted_rows: None,
                 };
-                send_to_members(&send_to_worker, &lease, &start);
+                send_to_members(&lease, &start);
             }
             (lease, assigned.is_reserved, commit)
         }));
@@ -106,13 +92,13 @@ impl Ledger {
                         lease_digest: lease.compute_digest(),
                         admitted_rows,
                     };
-                    send_to_members(&send_to_worker, &lease, &commit);
+                    send_to_members(&lease, &commit);
                 } else if !admitted_rows.is_empty() {
                     let start = MemberMessage::Start {
                         lease: Arc::clone(&lease),
                         admitted_rows: Some(admitted_rows),
                     };
-                    send_to_members(&send_to_worker, &lease, &start);
+                    send_to_members(&lease, &start);
                 }
                 row_results.extend(results.into_iter().map(|(row_index, result)| {
                     let record = result.map(|job| JobRecord {

@@ -11,6 +11,7 @@ mod group;
 mod health;
 mod heartbeats;
 mod history;
+mod input_forwarding;
 mod input_repair;
 mod inputs;
 mod key_lookup;
@@ -138,6 +139,7 @@ pub struct Ledger {
     key_reports: parking_lot::Mutex<worker_keys::KeyReports>,
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
     check_queue: sequencer::CheckQueue,
+    forwarded_banks: parking_lot::Mutex<input_forwarding::ForwardedBanks>,
     callback_leases: callback_leases::CallbackLeases,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
     /// The secret from which the challenges of batch leases derive.
@@ -239,6 +241,7 @@ impl Ledger {
             key_reports: Default::default(),
             bank_probes: absences::BankProbes::create_shared(),
             check_queue: Default::default(),
+            forwarded_banks: Default::default(),
             callback_leases: Default::default(),
             lease_assigner: Default::default(),
             challenge_seed,
@@ -296,7 +299,7 @@ impl Ledger {
             }
             (_, LedgerRequest::GetVoterStatus) => Ok(LedgerResponse::VoterStatus(self.is_voter())),
             (NodeId::Worker(_), LedgerRequest::FetchInput { agent, digest }) => {
-                Ok(LedgerResponse::Input(self.fetch_input(agent, digest).await))
+                Ok(LedgerResponse::Input(self.serve_input(agent, digest).await))
             }
             (NodeId::Worker(worker), LedgerRequest::ReportKeys(keys)) => {
                 self.record_worker_keys(worker, keys);

@@ -87,6 +87,7 @@ fn register_counters() {
         "bulwark_ledger_invalid_signatures_total",
         "bulwark_ledger_rejected_requests_total",
         "bulwark_ledger_unconfirmed_absences_total",
+        "bulwark_ledger_forwarded_inputs_total",
     ] {
         counter!(name).increment(0);
     }

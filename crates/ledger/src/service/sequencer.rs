@@ -354,6 +354,13 @@ impl<'a> Leadership<'a> {
     }
 
     fn start_call(&mut self, call: AgentCall) {
+        if self.ledger.is_forwarded(call.agent.bank) {
+            let task = self.ledger.call_and_forward(call);
+            return (self.tasks).push(
+                task.map(|(id, response)| Event::Response(id, response))
+                    .boxed(),
+            );
+        }
         let timeout = Duration::from_millis(call.timeout_ms);
         let response = self
             .ledger

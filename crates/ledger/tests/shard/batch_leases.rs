@@ -13,7 +13,7 @@ use bulwark_messages::{
 };
 use bulwark_types::{
     batch::{BatchLease, RowSet},
-    ids::{FencingToken, NodeId, WorkerId},
+    ids::{BankId, FencingToken, NodeId, WorkerId},
 };
 use tokio::time::{sleep, timeout};
 
@@ -231,6 +231,44 @@ async fn unit_is_not_refunded_while_its_lease_can_commit() {
             wait_for_answer(client, CONTRIBUTOR, next_attempt).await,
             Unused
         );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_whose_input_was_lost_counts_only_with_an_input_that_the_leader_has_forwarded() {
+    run_with_group(async |client| {
+        let (bank, network) = (BankId(7), &client.shard.batch_network);
+        network.withholding_agents.lock().push(bank.into());
+        let submit_check = async |number, timeout_ms| {
+            let request = LedgerRequest::FetchInput {
+                agent: bank.into(),
+                digest: Default::default(),
+            };
+            (client.shard.send_request(NodeId::Worker(WORKER), request)).await;
+            client.submit_check(number, timeout_ms).await.header
+        };
+        let count_forwarded_inputs = || {
+            let messages = network.member_messages.lock();
+            let is_forwarded = |message: &&(_, _)| {
+                matches!(
+                    message.1,
+                    MemberMessage::ForwardedInput {
+                        bank: BankId(7),
+                        ..
+                    }
+                )
+            };
+            messages.iter().filter(is_forwarded).count()
+        };
+        let header = submit_check(0, 3000).await;
+        assert_eq!(header.get_missing_contributors(), [bank]);
+        assert_eq!(count_forwarded_inputs(), 0);
+
+        network.withholding_agents.lock().clear();
+        let header = submit_check(1, 60_000).await;
+        assert_eq!(header.get_missing_contributors(), []);
+        assert!(count_forwarded_inputs() >= 3);
     })
     .await;
 }

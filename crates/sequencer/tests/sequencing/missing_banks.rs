@@ -39,15 +39,47 @@ fn silent_bank_gets_two_thirds_of_the_timeout_until_it_is_known_to_be_down() {
 }
 
 #[test]
-fn silent_bank_with_prompt_heartbeats_is_never_missing() {
+fn silent_bank_with_prompt_heartbeats_is_missing_after_its_whole_time_and_returns_at_once() {
     let mut world = World::new(1, 1);
     world.pause_banks(&[LENDER], 0);
     world.get_status = Box::new(|_, _| build_status(0));
-    let (duration_ms, result) = world.run_check();
+    for expected_ms in [COLLECTION_MS, 2 * LATENCY_MS] {
+        let (duration_ms, result) = world.run_check();
+        assert_eq!(
+            (duration_ms, list_missing_banks(result)),
+            (expected_ms, vec![LENDER])
+        );
+        world.run_until(world.time_ms + 1);
+    }
+    world.script = Box::new(|_| {});
+    assert_eq!(list_missing_banks(world.run_check().1), []);
+}
+
+#[test]
+fn bank_that_votes_and_has_prompt_heartbeats_is_never_missing() {
+    let (duration_ms, result) = build_failing_world(vec![RowFailure::Deferred]).run_check();
     assert_eq!(
         (duration_ms, expect_contributor_error(result)),
         (COLLECTION_MS * 7 / 6, (LENDER, Reason::NoAnswer))
     );
+}
+
+#[test]
+fn bank_whose_link_passes_only_small_frames_fails_no_check() {
+    let mut world = World::new(1, 4);
+    world.script = Box::new(|exchange| {
+        if exchange.agent.bank == LENDER {
+            exchange.latency_ms = (exchange.header.rows.len() == 1).then_some(900);
+        }
+    });
+    for (index, row_count) in (0..).zip([[1, 2]; 30].concat().into_iter().chain([1; 4])) {
+        world.run_until(100 * index);
+        (0..row_count).for_each(|_| _ = world.submit_check());
+    }
+    world.run_until_answered();
+    for answer in world.answers.into_values() {
+        assert!(answer.result.is_ok(), "{answer:?}");
+    }
 }
 
 #[test]

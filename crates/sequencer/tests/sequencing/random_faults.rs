@@ -124,7 +124,17 @@ fn run_seed(seed: u64) -> Vec<&'static str> {
                                 Some(RowFailure::Unavailable(_) | RowFailure::UnusableGroup(_))
                             )
                         };
+                        let is_timely_vote = |exchange: &Exchange| {
+                            (exchange.agent == agent && exchange.asks_positions(bank))
+                                && exchange.list_keys().contains(&key)
+                                && exchange.header.group == leased.candidates[0]
+                                && exchange.is_connected
+                                && (exchange.latency_ms)
+                                    .is_some_and(|ms| exchange.time_ms + ms + 50 < answer.time_ms)
+                        };
                         let is_excused = bank == header.submitter
+                            || (FAULTY_BANKS.contains(&bank)
+                                && !world.exchanges.iter().any(is_timely_vote))
                             || is_late(agent)
                             || world.exchanges.iter().any(is_outage);
                         assert!(

@@ -22,7 +22,7 @@ use bulwark_sealing::{Circuits, SeedTables, Unsealer};
 use bulwark_signing::KeyShare;
 use bulwark_types::{
     batch::{BatchInput, BatchLease, HashedInput, InputReference, MAX_BATCH_INPUT_BYTES, RowSet},
-    ids::{Digest, NodeId},
+    ids::{AgentId, Digest, NodeId},
     policy::PolicySet,
     record::ClusterRecord,
 };
@@ -204,10 +204,19 @@ impl Member {
         let is_replica = matches!(sender, NodeId::Ledger(replica)
             if context.topology.get_worker_shard(context.id) == Some(replica.shard));
         match (message, sender) {
-            (MemberMessage::Input { lifetime_ms, input }, NodeId::Agent(agent)) => {
+            (MemberMessage::ForwardedInput { .. }, _) if !is_replica => {}
+            (MemberMessage::Input { lifetime_ms, input }, NodeId::Agent(AgentId { bank, .. }))
+            | (
+                MemberMessage::ForwardedInput {
+                    bank,
+                    lifetime_ms,
+                    input,
+                },
+                _,
+            ) => {
                 let lifetime = Duration::from_millis(lifetime_ms.into()).min(MAX_LIFETIME);
                 if let Some(input) = self.insert_input(input) {
-                    (self.inputs).insert_input(agent.bank, input, context.get_now() + lifetime);
+                    (self.inputs).insert_input(bank, input, context.get_now() + lifetime);
                 }
             }
             (

@@ -46,10 +46,7 @@ impl Leadership<'_> {
             inputs: ready.inputs,
             rows: rows.collect(),
         };
-        let network = self.ledger.batch_network.clone();
-        let proposal = (self.ledger).propose_lease(request, move |worker, message| {
-            network.send_to_worker(worker, message)
-        })?;
+        let proposal = self.ledger.propose_lease(request)?;
         let mut keys = BTreeMap::from_iter(
             ready
                 .rows

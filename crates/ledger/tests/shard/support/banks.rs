@@ -7,10 +7,15 @@ use bulwark_messages::batch_api::{
     BorrowerEnvelope, CheckSubmission, CollectionRequest, CollectionResponse, Vote,
 };
 use bulwark_types::{
-    batch::{ApplicationFacts, EncryptedBorrower, EncryptedRequest, VerdictNonce, WrappedKey},
+    batch::{
+        ApplicationFacts, BatchInput, EncryptedBorrower, EncryptedRequest, VerdictNonce, WrappedKey,
+    },
     ids::{BankId, Digest},
     time::Timestamp,
 };
+use bytes::Bytes;
+
+static INPUT: BatchInput = BatchInput(Bytes::from_static(b"an input"));
 
 fn build_envelope(bank_count: usize) -> BorrowerEnvelope {
     let key = WrappedKey {
@@ -57,7 +62,7 @@ pub fn answer_collection(request: CollectionRequest) -> CollectionResponse {
             verdict_nonce: VerdictNonce(rand::random()),
         };
         CollectionResponse::Vote(Vote {
-            input_digest: Some(Digest(rand::random())),
+            input_digest: Some(INPUT.compute_digest()),
             reader_mask: 0b11111,
             book_claim: None,
             applications: (0..application_count).map(build_facts).collect(),
@@ -73,6 +78,6 @@ pub fn answer_collection(request: CollectionRequest) -> CollectionResponse {
                 .map(|(header, _)| Some(build_envelope(header.contributors.len()))))
             .collect(),
         ),
-        CollectionRequest::FetchInput(_) => CollectionResponse::Input(None),
+        CollectionRequest::FetchInput(_) => CollectionResponse::Input(Some(INPUT.clone())),
     }
 }
