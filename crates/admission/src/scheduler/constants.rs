@@ -50,6 +50,8 @@ pub const FULL_SHARE_MS: u64 = 3000;
 pub const MIN_SHARE_MS: u64 = 12_000;
 /// A bank's first rows are not refused by prediction: this many, and one under a lasting overload.
 pub const MIN_BANK_QUEUE_LENGTH: f64 = 4.0;
+/// The same for a bank within its share, whose arrivals are random.
+pub const SMALL_BANK_QUEUE_LENGTH: usize = 12;
 /// Bounds the pending rows, of about 2 kB each. A bank may have as many as remain free.
 pub const MAX_PENDING_ROW_COUNT: usize = 1 << 16;
 

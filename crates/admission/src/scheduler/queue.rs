@@ -13,7 +13,7 @@ use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, time::Timestamp};
 use super::{
     constants::{
         FULL_SHARE_MS, MAX_WAIT_FRACTION, MEMORY_MS, MIN_BANK_QUEUE_LENGTH, MIN_SHARE_MS,
-        OVERLOAD_WAIT_FRACTION, PREDICTED_WAIT_FRACTION, SMOOTHING_MS,
+        OVERLOAD_WAIT_FRACTION, PREDICTED_WAIT_FRACTION, SMALL_BANK_QUEUE_LENGTH, SMOOTHING_MS,
     },
     estimates::compute_decay,
 };
@@ -81,6 +81,9 @@ struct Flow<K> {
     usage: f64,
     /// The recently queued blocks, with the same decay.
     arrivals: f64,
+    /// `usage` and `arrivals`, averaged over [`MEMORY_MS`].
+    lasting_usage: f64,
+    lasting_arrivals: f64,
     /// The recently refused rows, with the same decay.
     refusals: f64,
     /// The recent fraction of time with refusals.
@@ -145,6 +148,8 @@ impl<K: Copy + Ord> FairQueue<K> {
             .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
         self.flows.retain(|_, flow| {
             (flow.usage, flow.arrivals) = (decay * flow.usage, decay * flow.arrivals);
+            flow.lasting_usage += (1.0 - slow_decay) * (flow.usage - flow.lasting_usage);
+            flow.lasting_arrivals += (1.0 - slow_decay) * (flow.arrivals - flow.lasting_arrivals);
             flow.refusals *= decay;
             flow.overload_fraction =
                 slow_decay * flow.overload_fraction + (1.0 - slow_decay) * flow.refusals.min(1.0);
@@ -158,6 +163,8 @@ impl<K: Copy + Ord> FairQueue<K> {
             queued_block_count: 0,
             usage: 0.0,
             arrivals: 0.0,
+            lasting_usage: 0.0,
+            lasting_arrivals: 0.0,
             refusals: 0.0,
             overload_fraction: 0.0,
         });
@@ -239,6 +246,18 @@ impl<K: Copy + Ord> FairQueue<K> {
         rows
     }
 
+    /// Returns whether `flow` offers less than any flow gets that is being refused, and less than they all offer.
+    fn is_within_share(&self, flow: &Flow<K>) -> bool {
+        let mut refused_flows = (self.flows.values())
+            .filter(|other| other.overload_fraction > flow.overload_fraction)
+            .peekable();
+        let mean_arrivals =
+            self.flows.values().map(|flow| flow.arrivals).sum::<f64>() / self.flows.len() as f64;
+        refused_flows.peek().is_some()
+            && flow.arrivals < mean_arrivals
+            && refused_flows.all(|other| flow.lasting_arrivals < other.lasting_usage)
+    }
+
     /// Returns false if the row `key` is predicted to wait for too much of its `slack_ms`, if the other flows
     /// keep their arrival rates. `predict_supply` returns the blocks that leave the queue in a given time.
     pub fn review_row(
@@ -256,6 +275,9 @@ impl<K: Copy + Ord> FairQueue<K> {
         };
         if (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - own_flow.overload_fraction) || index == 0
         {
+            return true;
+        }
+        if index < SMALL_BANK_QUEUE_LENGTH && self.is_within_share(own_flow) {
             return true;
         }
         let wait_ms = slack_ms
