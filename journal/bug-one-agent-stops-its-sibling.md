@@ -22,7 +22,7 @@ or until `journal accept-loss`.
 **Cause.** The floor for lost records is always the whole budget, and siblings copy it. The registers show that the agent had fenced nobody, so it can have lost only its share.
 
 **Fix.** A floor of one share is unsafe: a budget with 1 known and 2 lost queries would count 2. So each bucket counts the loss as a charge of that agent. The charge has a fresh sequence number, so the existing
-merge and fold count it once, and buckets need no list of losses, as [the design](hold-formats.md) had assumed. Fenced keys count as exhausted. Losses that add up to the whole budget are an outage, as before.
+merge and fold count it once, and buckets need no list of losses, as the first design had assumed. Fenced keys count as exhausted. Losses that add up to the whole budget are an outage, as before.
 
 ## A third bug, found by adding damaged journals to the model
 

@@ -30,7 +30,7 @@ A separate `payoff_commitment` in every receipt would hide refinancing from the 
 From [the review](batch-review-privacy.md): contributors refuse invalid UTF-8 and repeated keys in the list of IDs. A verifier of revision 3 refuses unknown members of a request. A claim whose job was not admitted is released
 only once committed ledger time has passed its deadline, since a delayed copy of a refused submission can still be admitted. A refusal's `Retry-After` is encrypted for the submitter, or the leader could link two jobs by it.
 
-`EncryptedRequest` starts with a version, since the ledger stores it. The journal's records of holds are in [their own entry](hold-formats.md).
+`EncryptedRequest` starts with a version, since the ledger stores it. Holds have [their own entry](holds.md).
 
 ## What building it changed
 

@@ -15,7 +15,7 @@ Two tests changed, since a fence now covers single budgets. In both, the fenced 
 | Test | Change |
 |---|---|
 | `fenced_emptied_outdated_or_damaged_agent_catches_up_before_it_contributes` | The fenced case expects `Exhausted`, not `CatchingUp`. |
-| `lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_the_journal` | The fenced agent is ready, and must give exactly its share of another budget. The refusal's reason is no longer asserted. |
+| `lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_the_journal` | The fenced agent is ready, and must give exactly its share of another budget. The fenced budget's reason is `budget_exhausted`, not `storage_failed`. |
 
 A model that wrote neither change has reviewed both. Each still requires zero queries of the fenced budget, before and after the sibling returns. The first test still requires
 the exact denial, and the second adds an exact count for another budget. `fence_of_very_many_budgets_is_an_outage_and_ends_with_the_catch_up` has the former expectations of

@@ -8,7 +8,7 @@ def test_every_route_refuses_an_unknown_parameter(bank: Bank) -> None:
     paths = bank.http.get("/openapi.json").json()["paths"] | {"/openapi.json": ["get"]}
     assert "/v1/statement" in paths
     for template, methods in paths.items():
-        path = template.format(job_id=job_id, name="default")
+        path = template.format(job_id=job_id, name="default", id="hold")
         for method in methods:
             response = bank.http.request(method, path, params={"from": "2027-01-01"})
             assert (response.status_code, response.json()["field"]) == (400, "from"), path

@@ -1,7 +1,12 @@
 //! The state that an agent's tasks share.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
 
+use bulwark_holds::HoldKeeper;
 use bulwark_messages::{
     document::{Application, JobDocument},
     ledger_api::JobRecord,
@@ -49,6 +54,8 @@ pub struct Agent {
     pub secret_evidence: SecretEvidence,
     pub contributor: Contributor,
     pub submitter: Submitter,
+    pub holds: HoldKeeper,
+    pub hold_path: PathBuf,
     /// Whether this agent's own checks go through batches.
     pub uses_batches: bool,
     pub book_agreement: watch::Sender<BookAgreement>,
@@ -80,6 +87,7 @@ impl Agent {
         let bank = id.bank;
         let topology = context.topology.borrow().clone();
         let secret = context.root_secret.borrow().clone();
+        let hold_path = context.config.data_directory.join("holds");
         Self {
             id,
             bank,
@@ -93,6 +101,9 @@ impl Agent {
             ),
             contributor,
             submitter: Submitter::new(bank),
+            // An unreadable file is like a lost one.
+            holds: HoldKeeper::new(id.index, &secret, &fs::read(&hold_path).unwrap_or_default()),
+            hold_path,
             uses_batches,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index, future_books)),
             reachability: Reachability::default(),

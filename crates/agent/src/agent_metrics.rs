@@ -67,7 +67,9 @@ impl AgentMetrics {
         let counts = &mut *shard.unreported_submissions.lock();
         let counter = match result {
             Ok(_) => &self.accepted_submissions,
-            Err(SubmitError::Moved | SubmitError::InvalidField(_)) => return,
+            Err(SubmitError::Moved | SubmitError::InvalidField(_) | SubmitError::HoldFunded) => {
+                return;
+            }
             Err(SubmitError::Conflict | SubmitError::OutcomeLost(_)) => {
                 &self.conflicting_submissions
             }

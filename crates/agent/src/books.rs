@@ -87,6 +87,7 @@ impl Agent {
         Ok(Positions {
             amounts: Vec::from_iter(positions.iter().map(Position::get_amounts)).into(),
             book_claim,
+            hold_epoch: 0,
         })
     }
 

@@ -7,7 +7,7 @@ mod siblings;
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_contributor::{BorrowerHasher, Host, timing::MAX_TIME_TO_DEADLINE_MS};
+use bulwark_contributor::{BorrowerHasher, timing::MAX_TIME_TO_DEADLINE_MS};
 use bulwark_journal::{JobRequest, Query};
 use bulwark_messages::{
     agent_api::{ContributionRequest, ContributionResponse},
@@ -210,8 +210,9 @@ async fn seal_position(
     let reader_masks = check_readers(agent, header).await?;
     let (core, borrower_ids) = (&agent.contributor.core, [borrower_id]);
     // The book is in memory, so no wait depends on the borrower.
-    let lookup = agent.look_up_positions(&borrower_ids, agent.get_job_shard(header.job_id).id);
-    let positions = core.delay_meter.measure_wait(storage_time, lookup).await?;
+    let lookup = agent.read_book(&borrower_ids, agent.get_job_shard(header.job_id).id);
+    let positions = core.delay_meter.measure_wait(storage_time, lookup).await;
+    let positions = positions.map_err(|error| core.log_error(&error, error.get_refusal()))?;
     core.report_if_unusable(&positions.amounts[0], header.submitter, header.job_id);
     let input = agent.seal_position(header, positions.amounts[0], positions.book_claim)?;
     (core.metrics.sealed_position_bytes).increment(input.0.len() as u64);

@@ -4,11 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use bulwark_contributor::{GroupReaders, Host, JournalUnavailable, Positions, Refusal};
 use bulwark_journal::{Files, Journal, JournalError};
-use bulwark_messages::ledger_api::{ContributionSpan, ContributionUse, HistoryBounds};
+use bulwark_messages::{
+    batch_api::PositionRequest,
+    ledger_api::{ContributionSpan, ContributionUse, HistoryBounds},
+};
+use bulwark_positions::{LookupRequest, Position};
 use bulwark_transport::Channel;
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy},
-    borrower_id::BorrowerId,
+    borrower_id::PositionQuery,
     ids::{BankId, Digest, NodeId, ShardId, WorkerId},
     keys::RootSecret,
     policy::PolicyId,
@@ -19,7 +23,10 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tokio::time::Instant;
 
-use crate::{agent::Agent, ledger::LedgerError, shard::ShardView, submit_error::PolicyUnavailable};
+use crate::{
+    agent::Agent, hold_host::build_funded_loan, ledger::LedgerError, shard::ShardView,
+    submit_error::PolicyUnavailable,
+};
 
 /// How long a contribution waits for a newer directory.
 pub const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -98,11 +105,32 @@ impl Host for Agent {
 
     async fn look_up_positions(
         &self,
-        borrower_ids: &[&BorrowerId],
-        shard: ShardId,
+        rows: &[PositionQuery<'_>],
+        request: &PositionRequest,
     ) -> Result<Positions, Refusal> {
-        (self.read_book(borrower_ids, shard).await)
-            .map_err(|error| self.contributor.core.log_error(&error, error.get_refusal()))
+        let (id, core) = (request.header.id, &self.contributor.core);
+        let schemes = (self.get_topology().settings.get_id_schemes().cloned()).unwrap_or_default();
+        // The holds come first. Otherwise one that is booked in between would be in neither.
+        let history = (id.shard, id.recovery_id);
+        let claims = (self.holds).find_held_claims(history, rows, &schemes, request.ledger_time);
+        let claims =
+            (claims.await).map_err(|error| core.log_error(error, Refusal::MissingHolds))?;
+        let applicants = Vec::from_iter(rows.iter().map(|row| Vec::from_iter(row.applicants)));
+        let lookup_request = LookupRequest {
+            applicants: &Vec::from_iter(applicants.iter().map(Vec::as_slice)),
+            funded_loans: &Vec::from_iter(claims.list_fundings().map(build_funded_loan)),
+        };
+        let (mut lookup, book_claim) = (self.read_joint_book(lookup_request, id.shard).await)
+            .map_err(|error| core.log_error(&error, error.get_refusal()))?;
+        let hold_epoch = claims.epoch;
+        for (index, amounts) in claims.list_amounts(&lookup.is_booked) {
+            lookup.positions[index].add_amounts(amounts);
+        }
+        Ok(Positions {
+            amounts: Vec::from_iter(lookup.positions.iter().map(Position::get_amounts)).into(),
+            book_claim,
+            hold_epoch,
+        })
     }
 
     fn send_to_worker(&self, worker: WorkerId, message: Bytes) {

@@ -5,6 +5,7 @@ mod cluster;
 mod consortium;
 mod extract;
 mod history;
+mod holds;
 mod problem;
 mod query_parameters;
 mod server;
@@ -46,6 +47,9 @@ fn build_private_routes() -> ApiRouter {
         .routes(routes!(checks::issue_key))
         .routes(routes!(checks::get_check))
         .routes(routes!(checks::redeliver_callback))
+        .routes(routes!(holds::list_holds))
+        .routes(routes!(holds::get_hold, holds::delete_hold))
+        .routes(routes!(holds::fund_hold))
         .routes(routes!(history::export_checks))
         .routes(routes!(history::get_statement))
         .routes(routes!(consortium::get_account))
@@ -74,7 +78,10 @@ pub fn build_openapi() -> OpenApi {
     (document.components.get_or_insert_default()).add_security_scheme(SECURITY_SCHEME, scheme);
     document.security = Some(vec![SecurityRequirement::new(SECURITY_SCHEME, [""; 0])]);
     let items = document.paths.paths.values_mut();
-    for operation in items.flat_map(|item| item.get.iter_mut().chain(&mut item.post)) {
+    for operation in items
+        .flat_map(|item| [&mut item.get, &mut item.post, &mut item.delete])
+        .flatten()
+    {
         add_problem_responses(operation);
     }
     document

@@ -23,6 +23,7 @@ use bulwark_node::log_limit::LogLimit;
 use bulwark_transport::{LedgerClient, Network};
 use bulwark_types::{
     book::{BookReport, BookStatus},
+    hold_table::{HoldPage, HoldSync},
     ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     outage::OutageStatement,
@@ -432,6 +433,11 @@ impl Ledger {
     ) -> Result<SiblingRegister, LedgerError> {
         let response = self.send_request(BankRequest::SwapSiblingRegister(write), BUDGET_TIMEOUT);
         expect_variant!(self.fail_if_down(response).await?, SiblingRegister)
+    }
+
+    pub async fn sync_holds(&self, request: HoldSync) -> Result<HoldPage, LedgerError> {
+        let response = self.send_request(BankRequest::SyncHolds(request.into()), REQUEST_TIMEOUT);
+        expect_variant!(response.await?, Holds).map(|page| *page)
     }
 
     pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {

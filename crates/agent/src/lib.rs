@@ -18,6 +18,7 @@ mod credentials;
 mod cursor;
 mod heartbeats;
 mod history;
+mod hold_host;
 mod http;
 mod key_issuer;
 mod key_lookup;

@@ -28,6 +28,7 @@ use crate::{
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
     heartbeats::send_heartbeats_forever,
+    hold_host::{keep_holds_forever, report_hold_faults_forever},
     http::{Server, build_router},
     membership::describe_membership_fault,
     policies::{report_policies_forever, update_policy_fault},
@@ -90,6 +91,7 @@ pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result
         background_tasks.spawn(restore_pause(&agent.callback_holds, data_directory, url));
     }
     background_tasks.spawn(credentials.follow_table(context.agent_table));
+    background_tasks.spawn(keep_holds_forever(agent.clone()));
     background_tasks.spawn(share_budget_forever(
         agent.clone(),
         context.topology.clone(),
@@ -128,11 +130,14 @@ pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result
     if uses_batches {
         drop(context.network.open_channel(Channel::Batch));
     }
-    let on_connected = update_readiness.clone();
+    let (starting_agent, on_connected) = (agent.clone(), update_readiness.clone());
     background_tasks.spawn(async move {
         drop(timeout(CONNECTION_TIMEOUT, first_attempts).await);
-        is_connected.store(true, Ordering::SeqCst);
-        on_connected();
+        let on_started = || {
+            is_connected.store(true, Ordering::SeqCst);
+            on_connected();
+        };
+        report_hold_faults_forever(&starting_agent, on_started).await
     });
     let mut dispatchers = tokio::spawn(run_shard_tasks(
         agent.clone(),
@@ -171,6 +176,7 @@ async fn run_shard_tasks(
     let mut record = agent.network.get_records().subscribe();
     loop {
         (agent.shards).connect_shards(&topology.borrow_and_update(), &agent.network);
+        agent.holds.add_shards(agent.shards.list_used_ids());
         let ids = agent.shards.values().map(|shard| shard.id);
         for id in ids.filter(|&id| started_ids.insert(id)) {
             background_tasks.spawn(verify_root_secret(agent.clone(), id));

@@ -4,6 +4,7 @@
 //! linearizable read found no job that the request repeats.
 
 mod batch;
+mod claims;
 mod collection;
 mod request;
 mod single;
@@ -70,6 +71,9 @@ pub async fn submit_check(
         None if submission.check.request.application.has_payoff() => Err(
             SubmitError::InvalidField(FieldError::new("application", "a payoff needs batches")),
         ),
+        None if submission.check.request.options.hold.is_some() => Err(SubmitError::InvalidField(
+            FieldError::new("hold", "needs batches"),
+        )),
         None => submission.wait_for_result().await,
     };
     agent

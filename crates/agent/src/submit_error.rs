@@ -1,6 +1,7 @@
 //! Why a valid request is not saved.
 
 use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
+use bulwark_holds::HoldError;
 use bulwark_messages::agent_api::ContributionFailureReason;
 use bulwark_types::ids::{BankId, GroupId};
 
@@ -42,6 +43,8 @@ pub enum SubmitError {
     /// The field is invalid under the policy in force, or for this bank.
     #[error(transparent)]
     InvalidField(FieldError),
+    #[error("{}", HoldError::Funded)]
+    HoldFunded,
     #[error("the outcome is unknown, so retry with the same Idempotency-Key: {0}")]
     Unknown(String),
     /// The agent's files differ from the shard's. After another attempt, this becomes `Unknown`.

@@ -130,7 +130,6 @@ fn refuse_unsupported_fields(request: &RequestSecrets) -> Result<(), FieldError>
     let options = &request.options;
     let unsupported_fields = [
         ("co_borrower_ids", request.borrower_ids.len() > 1),
-        ("hold", options.hold.is_some()),
         ("priority", options.priority != Priority::Live),
         ("callback", !options.has_callback),
     ];

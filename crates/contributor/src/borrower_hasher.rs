@@ -4,14 +4,13 @@ mod budget_keys;
 
 use bulwark_journal::{AuditRow, Outcome};
 use bulwark_types::{
-    borrower_id::{IdSchemes, canonicalize_id},
+    borrower_id::{IdSchemes, canonicalize_id, reduce_key_text},
     ids::{BankId, Digest, JobId},
     keys::{PrfKey, RootSecret},
     topology::ClusterSettings,
 };
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
-use zeroize::Zeroizing;
 
 /// Hashes IDs under one root secret and one declaration of schemes.
 pub struct BorrowerHasher {
@@ -85,15 +84,4 @@ impl BorrowerHasher {
             .unique()
             .collect()
     }
-}
-
-/// Removes what one declaration can require and another ignore: punctuation, and the leading zeros of
-/// the first number. The query budget stores a hash of the result.
-fn reduce_key_text(key_text: &str) -> Zeroizing<String> {
-    let (mut reduced, mut has_digit) = (Zeroizing::new(key_text.to_owned()), false);
-    reduced.retain(|character| {
-        has_digit |= matches!(character, '1'..='9');
-        !character.is_ascii_punctuation() && (has_digit || character != '0')
-    });
-    reduced
 }

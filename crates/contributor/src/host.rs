@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use bulwark_journal::{Journal, JournalError, Table};
-use bulwark_messages::ledger_api::{ContributionSpan, ContributionUse, HistoryBounds};
+use bulwark_messages::{
+    batch_api::PositionRequest,
+    ledger_api::{ContributionSpan, ContributionUse, HistoryBounds},
+};
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy},
     book::BookClaim,
-    borrower_id::BorrowerId,
+    borrower_id::PositionQuery,
     ids::{BankId, SeedTableId, ShardId, WorkerId},
     keys::RootSecret,
     time::Timestamp,
@@ -36,6 +39,8 @@ pub struct Positions {
     pub amounts: Zeroizing<Vec<[u64; VALUE_COUNT]>>,
     /// `None` for a source that is always current.
     pub book_claim: Option<BookClaim>,
+    /// The epoch in which the holds were read.
+    pub hold_epoch: u64,
 }
 
 /// An agent's configuration, book, journal and network.
@@ -71,11 +76,12 @@ pub trait Host {
     /// Returns the members of `header.group` that can read this agent's inputs, if they suffice.
     async fn find_group_readers(&self, header: &BatchHeader) -> Result<GroupReaders, Refusal>;
 
-    /// Reads `borrower_ids` from one book that `shard` admits. No wait and no error depends on them.
+    /// Reads the positions of `rows` from one book that the shard of `request` admits, and adds the bank's
+    /// holds. No wait and no error depends on the borrowers.
     async fn look_up_positions(
         &self,
-        borrower_ids: &[&BorrowerId],
-        shard: ShardId,
+        rows: &[PositionQuery<'_>],
+        request: &PositionRequest,
     ) -> Result<Positions, Refusal>;
 
     /// Queues an encoded `MemberMessage`, which may be lost.

@@ -43,6 +43,8 @@ pub enum Refusal {
     NoBudgetUnits,
     #[error("the agent that answered must first get the charges of the bank's other agents")]
     CatchingUp,
+    #[error("the agent that answered must first read the bank's holds")]
+    MissingHolds,
     #[error("its position source is unavailable")]
     SourceUnavailable,
     #[error("it cannot record the request")]
@@ -106,9 +108,10 @@ impl Refusal {
                 ContributionFailureReason::BudgetExhausted
             }
             Self::SourceUnavailable => ContributionFailureReason::SourceUnavailable,
-            Self::StorageFailed | Self::UnverifiedSecret | Self::CatchingUp => {
-                ContributionFailureReason::StorageFailed
-            }
+            Self::StorageFailed
+            | Self::UnverifiedSecret
+            | Self::CatchingUp
+            | Self::MissingHolds => ContributionFailureReason::StorageFailed,
             Self::LedgerUnavailable => ContributionFailureReason::LedgerUnavailable,
         }
     }

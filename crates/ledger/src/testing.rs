@@ -287,6 +287,7 @@ impl TestLog {
     pub fn build_new_job(&self, row: &BatchRow) -> Option<NewJob> {
         let (bank, job_id) = (row.submitter, row.job_id);
         (!self.state.is_live(JobKey { bank, job_id })).then(|| NewJob {
+            claim: None,
             request: EncryptedRequest(Bytes::copy_from_slice(&job_id.0)),
             reference: None,
             timeout_ms: row.deadline.get_ms_since(self.now) as u32,

@@ -27,6 +27,8 @@ pub enum AgentRequest {
     Probe,
     /// Between the agents of one bank. Answered with `()`.
     HoldCallbacks(CallbackHold),
+    /// Between the agents of one bank. An encoded message of the holds, answered with `()`.
+    StoreClaims(Bytes),
 }
 
 /// Asks an agent to start no attempt of some callbacks for a while.

@@ -11,6 +11,7 @@ use bulwark_types::{
         RowSet, WrappedKey,
     },
     book::BookClaim,
+    hold_table::ClaimWrite,
     ids::{BankId, Digest, FencingToken},
     job::JobHeader,
     time::Timestamp,
@@ -52,6 +53,8 @@ pub struct CheckSubmission {
     pub borrower: BorrowerEnvelope,
     /// For the submitter's own agents.
     pub request: EncryptedRequest,
+    /// The check's part of a hold.
+    pub claim: Option<Arc<ClaimWrite>>,
 }
 
 /// A call of a shard's leader to an agent.
@@ -127,6 +130,8 @@ pub struct Vote {
     pub reader_mask: u8,
     /// The book of the positions, if it has a claim.
     pub book_claim: Option<BookClaim>,
+    /// The epoch in which the agent has read its bank's holds. Positions from a fenced one do not count.
+    pub hold_epoch: u64,
     /// For each row of an [`ApplicationRequest`] that has no failure.
     pub applications: Vec<ApplicationFacts>,
     /// Disjoint sets of rows. No failure depends on whether the bank knows the borrower.

@@ -20,6 +20,7 @@ use bulwark_types::{
     GROUP_SIZE,
     batch::{BatchInput, CommittedLease, RowSet},
     book::{BookReport, BookStatus},
+    hold_table::{HoldPage, HoldSync},
     ids::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
         SeedTableId, WorkerId,
@@ -219,6 +220,8 @@ pub enum BankRequest {
     /// Collects the inputs of a check, and saves its job. Answered with `Job`, `Conflict` or `Moved`, or, after a
     /// linearizable read has found no job of its key, with `Overloaded`, `ContributorFailed` or `Unavailable`.
     SubmitCheck(Arc<CheckSubmission>),
+    /// Writes and reads the bank's table of holds. Answered with `Holds`.
+    SyncHolds(Box<HoldSync>),
 }
 
 /// Selects terminal jobs of the caller's bank.
@@ -358,6 +361,8 @@ pub enum BankResponse {
     ContributorFailed(BankId, ContributionFailure),
     /// The job was not saved, for a transient cause such as a change of keys, policy files or books.
     Unavailable(String),
+    /// The response to `SyncHolds`.
+    Holds(Box<HoldPage>),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
-use bulwark_types::{book::BookRecord, ids::BankId, outage::MIN_DOWN_DELAY, time::Timestamp};
+use bulwark_types::{
+    book::BookRecord, hold_table::AgentEpochs, ids::BankId, outage::MIN_DOWN_DELAY, time::Timestamp,
+};
 
 use crate::{
     timing::{
@@ -265,6 +267,7 @@ pub(crate) struct Bank {
     /// By index. It never shrinks, since open calls refer to its elements.
     pub agents: Vec<Agent>,
     pub book: BookRecord,
+    pub min_hold_epochs: AgentEpochs,
     mean_latency_ms: Option<f64>,
 }
 
@@ -276,6 +279,7 @@ impl Default for Bank {
                 ..Agent::default()
             }],
             book: BookRecord::default(),
+            min_hold_epochs: AgentEpochs::default(),
             mean_latency_ms: None,
         }
     }
@@ -319,7 +323,7 @@ impl Banks {
         let mut late_count = 0;
         for (&id, view) in views {
             let bank = self.get_bank(id);
-            bank.book = view.book;
+            (bank.book, bank.min_hold_epochs) = (view.book, view.min_hold_epochs);
             let agent_count = bank.agents.len().max(view.agents.len());
             bank.agents.resize_with(agent_count, Agent::default);
             for (index, agent) in bank.agents.iter_mut().enumerate() {

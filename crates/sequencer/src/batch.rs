@@ -290,7 +290,9 @@ impl Batch {
             call.rows - list_failed_rows(&vote.failures),
         );
         let is_outdated = |claim| !bank.book.admits_claim(claim, self.header.id.recovery_id);
-        if !sealed_rows.is_empty() && vote.book_claim.is_some_and(is_outdated) {
+        let is_fenced = call.kind == InputKind::Positions
+            && vote.hold_epoch < bank.min_hold_epochs[usize::from(call.agent.index)];
+        if !sealed_rows.is_empty() && (is_fenced || vote.book_claim.is_some_and(is_outdated)) {
             context.metrics.outdated_books.increment(1);
             return source.record_outdated_book(call, now);
         }
@@ -304,6 +306,7 @@ impl Batch {
             sealed_rows: call.rows,
             used_rows,
             digest,
+            hold_epoch: vote.hold_epoch,
         };
         self.inputs.push((input, vote.book_claim));
         for index in used_rows.iter() {

@@ -53,8 +53,8 @@ pub enum RowError {
     /// A contributor needs an answer of the ledger, or a key of the submitter.
     #[error("contributor {0} {1}")]
     ContributorNotReady(BankId, String),
-    /// Every vote of this bank came from a book that the shard does not admit.
-    #[error("the shard has yet to accept the book of {0}")]
+    /// Every vote of this bank came from a book that the shard does not admit, or from a fenced agent.
+    #[error("the shard has yet to accept the book of {0}, or the holds of its agent")]
     OutdatedBook(BankId),
     /// The submitter's own agents have failed, with this cause.
     #[error("no agent of the submitter has sealed the application: {0}")]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bulwark_types::{
     GROUP_SIZE,
     book::BookRecord,
+    hold_table::AgentEpochs,
     ids::{BankId, Digest, GroupId},
     time::Timestamp,
 };
@@ -31,6 +32,8 @@ pub struct BankView {
     pub agents: Vec<AgentStatus>,
     /// The shard's record of its books.
     pub book: BookRecord,
+    /// By the agent's index, the lowest `hold_epoch` that the shard admits.
+    pub min_hold_epochs: AgentEpochs,
 }
 
 /// What an agent's heartbeats show.

@@ -26,6 +26,7 @@ pub(crate) fn parse_vote(response: &[u8], kind: InputKind, rows: RowSet) -> Vote
                 input_digest: None,
                 reader_mask: 0,
                 book_claim: None,
+                hold_epoch: 0,
                 applications: Vec::new(),
                 failures: vec![(rows, failure)],
             };

@@ -59,6 +59,7 @@ fn build_refusing_vote(refusals: impl IntoIterator<Item = (usize, Refusal)>) -> 
         input_digest: None,
         reader_mask: 0,
         book_claim: None,
+        hold_epoch: 0,
         applications: Vec::new(),
         failures: group_failures(failures),
     }
@@ -88,6 +89,7 @@ impl Submitter {
             route_revision: check.route_revision,
             borrower: self.build_envelope(topology, secret, &header, check.request, rng),
             request: encrypt_request(secret, &header, check.request, rng),
+            claim: None,
             header,
         }
     }

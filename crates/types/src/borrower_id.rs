@@ -18,7 +18,7 @@ mod template;
 
 use std::fmt;
 
-use zeroize::ZeroizeOnDrop;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub use self::{
     borrower_key::BorrowerKey,
@@ -32,6 +32,7 @@ pub use self::{
     schemes::IdSchemes,
     template::TemplateError,
 };
+use crate::ids::JobId;
 
 /// Most characters of an ID.
 pub const MAX_BORROWER_ID_LENGTH: usize = 128;
@@ -101,10 +102,30 @@ impl BorrowerId {
     }
 }
 
+/// Whose position one row of a batch needs.
+#[derive(Clone, Copy)]
+pub struct PositionQuery<'a> {
+    /// A loan or a hold counts once, however many of them it names.
+    pub applicants: &'a [BorrowerId],
+    /// Set for a check of the contributor's own bank, which excludes its own hold.
+    pub own_job_id: Option<JobId>,
+}
+
 impl fmt::Debug for BorrowerId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("BorrowerId(..)")
     }
+}
+
+/// Removes what one declaration can require and another ignore: punctuation, and the leading zeros of
+/// the first number. The query budget stores a hash of the result.
+pub fn reduce_key_text(key_text: &str) -> Zeroizing<String> {
+    let (mut reduced, mut has_digit) = (Zeroizing::new(key_text.to_owned()), false);
+    reduced.retain(|character| {
+        has_digit |= matches!(character, '1'..='9');
+        !character.is_ascii_punctuation() && (has_digit || character != '0')
+    });
+    reduced
 }
 
 #[cfg(test)]

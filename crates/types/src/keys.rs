@@ -256,6 +256,22 @@ impl RootSecret {
         PrfKey::new(&self.versions[0], purpose)
     }
 
+    /// Iterates over each version's PRF for `purpose` at `input`, from the version in use.
+    pub fn list_version_keys(
+        &self,
+        purpose: &'static str,
+        input: &[u8],
+    ) -> impl Iterator<Item = Zeroizing<[u8; 32]>> {
+        (self.list_version_indexes())
+            .map(move |index| evaluate_prf(&self.versions[index], purpose, input))
+    }
+
+    /// Iterates over the indexes of all versions, from the one in use.
+    fn list_version_indexes(&self) -> impl Iterator<Item = usize> {
+        let next_index = self.get_active_index() + 1;
+        (0..next_index).rev().chain(next_index..self.versions.len())
+    }
+
     /// Returns the submission ID of the bank's job with `idempotency_key`.
     pub fn derive_job_id(&self, idempotency_key: &[u8]) -> JobId {
         let bytes = self.derive_bytes("bulwark v1 job id", idempotency_key);
@@ -387,8 +403,7 @@ impl RootSecret {
 
     /// Iterates over the verifying key and the agreement key of every version, the one in use first.
     pub fn list_bank_agreement_keys(&self) -> impl Iterator<Item = (PublicKey, AgreementKey)> {
-        let next_index = self.get_active_index() + 1;
-        ((0..next_index).rev().chain(next_index..self.versions.len())).map(|index| {
+        self.list_version_indexes().map(|index| {
             (
                 self.derive_version_key(index),
                 self.derive_version_agreement_key(index),

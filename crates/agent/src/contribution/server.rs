@@ -101,6 +101,10 @@ async fn serve_request(agent: &Agent, incoming: Incoming) -> Option<()> {
             agent.callback_holds.record_hold(&hold);
             wire::encode(&())
         }
+        Some(AgentRequest::StoreClaims(message)) => {
+            (sender.bank == agent.bank).then_some(())?;
+            wire::encode(&agent.holds.answer_sibling(&message).await?)
+        }
         Some(AgentRequest::RequestProbe) => {
             send_probe(agent, sender);
             return None;

@@ -89,6 +89,7 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
         (status = 202, body = JobDocument, description = "The job is saved."),
         (status = 400, description = "The body is not JSON, or the key is missing."),
         (status = 408, description = "The body did not arrive within 10 s."),
+        (status = 409, description = "The hold with `hold.id` is funded."),
         (status = 410, description = "A recovery has lost the outcome of job `job_id`, which is not charged."),
         (status = 413, description = "The body exceeds 16 KiB."),
         (status = 422, description = "`field` is invalid, or the key was used with another body."),
@@ -132,6 +133,7 @@ pub async fn submit_check(
     let job_id = record.header.job_id;
     let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
     let document = build_key_document(&agent, &record)?;
+    agent.settle_claims(&document).await;
     Ok((StatusCode::ACCEPTED, location, Json(document)))
 }
 
@@ -241,7 +243,9 @@ pub async fn get_check(
         Some(Ok(result)) => result?,
         _ => ledger.fail_if_down(ledger.get_job(job_id, 0)).await?,
     };
-    build_found_document(&agent, record).map(Json)
+    let document = build_found_document(&agent, record)?;
+    agent.settle_claims(&document).await;
+    Ok(Json(document))
 }
 
 /// Sends a terminal job's callback again.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    body::Body,
+    body::{Body, Bytes},
     extract::{FromRequestParts, Path, Query},
     http::{HeaderMap, Uri, request::Parts},
 };
@@ -133,11 +133,23 @@ fn unquote_key(key: &[u8]) -> Option<Vec<u8>> {
     (!content.is_empty()).then_some(content)
 }
 
-pub async fn read_json<T: DeserializeOwned>(mut body: Body) -> Result<T, Problem> {
+pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+    parse_json(&read_body(body).await?)
+}
+
+/// Like [`read_json`], and returns the default for an empty body.
+pub async fn read_optional_json<T: DeserializeOwned + Default>(body: Body) -> Result<T, Problem> {
+    match read_body(body).await?.trim_ascii() {
+        [] => Ok(T::default()),
+        bytes => parse_json(bytes),
+    }
+}
+
+async fn read_body(mut body: Body) -> Result<Bytes, Problem> {
     let reject = |code, cause: String| Problem::from_field(code, FieldError::new("body", cause));
     let collection = Limited::new(&mut body, MAX_BODY_BYTES).collect();
     match tokio::time::timeout(BODY_TIMEOUT, collection).await {
-        Ok(Ok(collected)) => parse_json(&collected.to_bytes()),
+        Ok(Ok(collected)) => Ok(collected.to_bytes()),
         Ok(Err(error)) if error.is::<LengthLimitError>() => {
             tokio::spawn(tokio::time::timeout(BODY_TIMEOUT, discard_body(body)));
             let cause = format!("exceeds {MAX_BODY_BYTES} bytes");

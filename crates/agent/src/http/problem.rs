@@ -4,6 +4,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use bulwark_holds::HoldError;
 use bulwark_messages::agent_api::ContributionFailureReason;
 use bulwark_types::ids::{BankId, JobId};
 use serde::Serialize;
@@ -30,6 +31,8 @@ pub enum ProblemCode {
     RequestTimeout,
     JobNotTerminal,
     HistoryChanged,
+    HoldNotFound,
+    HoldFunded,
     OutcomeLost,
     BodyTooLarge,
     InvalidField,
@@ -45,10 +48,10 @@ impl ProblemCode {
         match self {
             Self::MalformedRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::NotFound | Self::HoldNotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::JobNotTerminal | Self::HistoryChanged => StatusCode::CONFLICT,
+            Self::JobNotTerminal | Self::HistoryChanged | Self::HoldFunded => StatusCode::CONFLICT,
             Self::OutcomeLost => StatusCode::GONE,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::InvalidField | Self::IdempotencyConflict => StatusCode::UNPROCESSABLE_ENTITY,
@@ -147,6 +150,17 @@ impl From<LedgerError> for Problem {
     }
 }
 
+impl From<HoldError> for Problem {
+    fn from(error: HoldError) -> Self {
+        let code = match error {
+            HoldError::NotFound => ProblemCode::HoldNotFound,
+            HoldError::Funded => ProblemCode::HoldFunded,
+            _ => ProblemCode::Unavailable,
+        };
+        Self::new(code, error)
+    }
+}
+
 impl From<SecretError> for Problem {
     fn from(error: SecretError) -> Self {
         Self::new(ProblemCode::Unavailable, error)
@@ -160,6 +174,7 @@ impl From<SubmitError> for Problem {
                 ProblemCode::IdempotencyConflict,
                 FieldError::new("Idempotency-Key", error.to_string()),
             ),
+            SubmitError::HoldFunded => HoldError::Funded.into(),
             SubmitError::OutcomeLost(error) => error.into(),
             SubmitError::Overloaded { retry_after_ms } => {
                 Self::from_overload(error, retry_after_ms)

@@ -24,7 +24,11 @@ impl DeclaredParameters {
     pub fn new(document: OpenApi) -> Self {
         let mut names = HashMap::new();
         for (path, item) in document.paths.paths {
-            for (method, operation) in [(Method::GET, item.get), (Method::POST, item.post)] {
+            for (method, operation) in [
+                (Method::GET, item.get),
+                (Method::POST, item.post),
+                (Method::DELETE, item.delete),
+            ] {
                 let parameters = operation.and_then(|operation| operation.parameters);
                 let query_names = parameters.into_iter().flatten().filter_map(|parameter| {
                     let RefOr::T(parameter) = parameter else {

@@ -1,7 +1,5 @@
 //! Hands a check to its shard's leader, which joins repeats, admits the check and collects its inputs.
 
-use std::sync::Arc;
-
 use super::{Submission, SubmitResult};
 use crate::{
     ledger::{CheckAnswer, LedgerError},
@@ -44,12 +42,12 @@ impl Submission {
             self.check_membership(shard, &view)?;
             (self.check.request.application.check_new_loan(&policy.rules))
                 .map_err(|error| SubmitError::InvalidField(error.into()))?;
-            Ok(Arc::new(agent.submitter.build_submission(
+            Ok(agent.submitter.build_submission(
                 &agent.get_topology(),
                 &agent.get_secret(),
                 &self.resolve_check(&view, &policy),
                 &mut rand::rng(),
-            )))
+            ))
         });
         let submission = match submission {
             Ok(submission) => submission,
@@ -57,7 +55,10 @@ impl Submission {
         };
         let job_id = submission.header.job_id;
         tracing::debug!(target: "timeline", job = %job_id, submission_id = %self.job_id, "check sent");
-        match (shard.ledger.submit_check(submission, had_unknown_outcome)).await? {
+        match self
+            .send_submission(shard, submission, had_unknown_outcome)
+            .await?
+        {
             CheckAnswer::Saved(record) => {
                 // The job of an earlier request has another ID.
                 if record.header.job_id == job_id {

@@ -27,6 +27,7 @@ use bulwark_node::{NodeContext, Readiness};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
 use bulwark_types::{
+    hold_table::HoldTable,
     ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
     keys::RootSecret,
     policy::{Policy, PolicyFile, PolicySet},
@@ -332,6 +333,7 @@ async fn serve_ledger(
     has_history: bool,
 ) {
     let mut long_polls = Vec::new();
+    let mut holds = HoldTable::default();
     while let Some(incoming) = inbox.recv().await {
         let responder = incoming.responder;
         match wire::decode(&incoming.payload).unwrap() {
@@ -355,6 +357,12 @@ async fn serve_ledger(
             LedgerRequest::Witnessed(_, _, request @ BankRequest::GetGroupKeys) => {
                 let keys = [0, 1, 2].map(|group| (GroupId(group), Default::default()));
                 LedgerCall { request, responder }.respond(BankResponse::GroupKeys(keys.into()));
+            }
+            LedgerRequest::Witnessed(_, _, BankRequest::SyncHolds(sync)) => {
+                holds.register.merge_register(&sync.register);
+                let page = holds.read_page(&sync, 0, LEDGER_START_TIME);
+                let request = BankRequest::SyncHolds(sync);
+                LedgerCall { request, responder }.respond(BankResponse::Holds(page.into()));
             }
             // The verification of the root secret. A listing asks for at least two jobs.
             LedgerRequest::Witnessed(

@@ -219,7 +219,10 @@ async fn lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_
     // The second agent is fenced for that budget, whose charges it lacks. It has its share of the others.
     cluster.kill_process(first).unwrap();
     start_agent(&cluster, second).await;
-    assert_eq!(count_verdicts(&desk, "b-2").await, 0);
+    assert_eq!(
+        exhaust_budget_of_one_bank(&desk, "fenced", "b-2").await,
+        (0, "budget_exhausted".into())
+    );
     assert_eq!(count_verdicts(&desk, "b-3").await, QUERY_COUNT / 2);
     start_agent(&cluster, first).await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();

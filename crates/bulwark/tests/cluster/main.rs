@@ -20,6 +20,7 @@ mod declared_recovery;
 mod fencing;
 mod growth;
 mod history;
+mod holds;
 mod idempotency;
 mod inputs;
 mod known_bugs;

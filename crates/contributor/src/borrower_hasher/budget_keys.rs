@@ -6,13 +6,15 @@
 
 use bulwark_journal::{BudgetKeys, build_bucket_key};
 use bulwark_types::{
-    borrower_id::{BorrowerId, IdSchemes, build_free_form_key_text, canonicalize_id},
+    borrower_id::{
+        BorrowerId, IdSchemes, build_free_form_key_text, canonicalize_id, reduce_key_text,
+    },
     ids::BankId,
 };
 use itertools::Itertools;
 use zeroize::Zeroizing;
 
-use super::{BorrowerHasher, reduce_key_text};
+use super::BorrowerHasher;
 use crate::former_format::FormerFormat;
 
 impl BorrowerHasher {

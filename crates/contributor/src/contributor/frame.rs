@@ -15,7 +15,7 @@ use bulwark_types::{
     MAX_ATTEMPT_COUNT, MAX_CONTRIBUTOR_COUNT,
     batch::{BatchRow, MAX_ROW_COUNT, RowSet, WrappedKey},
     book::BookClaim,
-    borrower_id::BorrowerId,
+    borrower_id::{BorrowerId, PositionQuery},
     ids::Digest,
     time::Timestamp,
     topology::Topology,
@@ -49,6 +49,7 @@ struct FramePositions {
     /// For each row. `None` for a refused one.
     amounts: Zeroizing<Vec<Option<[u64; VALUE_COUNT]>>>,
     book_claim: Option<BookClaim>,
+    hold_epoch: u64,
 }
 
 /// Applies `refusal` to those of `rows` that have no earlier one.
@@ -200,9 +201,14 @@ impl Contributor {
         {
             return Err(SealError::UnknownGroup(header.group).into());
         }
-        let ids = Vec::from_iter(rows.iter().flat_map(|row| &row.borrower_id));
+        let queries = Vec::from_iter(rows.iter().zip(&header.rows).filter_map(|(checked, row)| {
+            Some(PositionQuery {
+                applicants: std::slice::from_ref(checked.borrower_id.as_ref().ok()?),
+                own_job_id: (row.submitter == self.bank).then_some(row.job_id),
+            })
+        }));
         // The book is in memory, so no wait depends on a borrower.
-        let lookup = host.look_up_positions(&ids, shard);
+        let lookup = host.look_up_positions(&queries, request);
         let positions = self.delay_meter.measure_wait(storage_time, lookup).await?;
         let mut amounts = positions.amounts.iter();
         let amounts = rows.iter().map(|CheckedRow { row, borrower_id }| {
@@ -215,6 +221,7 @@ impl Contributor {
             readers,
             amounts: Zeroizing::new(amounts.collect()),
             book_claim: positions.book_claim,
+            hold_epoch: positions.hold_epoch,
         })
     }
 
@@ -335,6 +342,7 @@ fn build_vote(
         input_digest,
         reader_mask: positions.readers.mask,
         book_claim: positions.book_claim,
+        hold_epoch: positions.hold_epoch,
         applications: Vec::new(),
         failures: group_failures(failures),
     }

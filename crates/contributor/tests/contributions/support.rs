@@ -21,7 +21,7 @@ use bulwark_messages::{
 use bulwark_sealing::{Sealer, testing::TestCluster};
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy, BatchRow, WrappedKey},
-    borrower_id::BorrowerId,
+    borrower_id::PositionQuery,
     ids::{BankId, Digest, GroupId, JobId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
     policy::{Policy, PolicyFile},
@@ -340,16 +340,16 @@ impl Host for TestAgent {
 
     async fn look_up_positions(
         &self,
-        borrower_ids: &[&BorrowerId],
-        _: ShardId,
+        rows: &[PositionQuery<'_>],
+        _: &PositionRequest,
     ) -> Result<Positions, Refusal> {
         self.lookup_count.update(|count| count + 1);
         self.book_result.clone()?;
-        let amounts =
-            (borrower_ids.iter()).map(|id| get_amounts(id.as_submitted()[2..].parse().unwrap()));
+        let amounts = (rows.iter())
+            .map(|row| get_amounts(row.applicants[0].as_submitted()[2..].parse().unwrap()));
         Ok(Positions {
             amounts: Vec::from_iter(amounts).into(),
-            book_claim: None,
+            ..Positions::default()
         })
     }
 

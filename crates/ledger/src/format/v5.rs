@@ -2,8 +2,8 @@
 
 use bulwark_messages::{lease_api, ledger_api};
 use bulwark_types::{
-    batch, book, ids, job, policy, record::SignedRecord, reference, sibling_register, slot_table,
-    subject,
+    batch, book, hold_table, ids, job, policy, record::SignedRecord, reference, sibling_register,
+    slot_table, subject,
 };
 use bytes::Bytes;
 
@@ -20,6 +20,19 @@ define_stored_types! {
     struct SiblingRow = sibling_register::SiblingRow { sequence: u64, modes: [SiblingMode; 8], fenced_keys: Vec<u8> };
     struct SiblingWrite = sibling_register::SiblingWrite { expected_version: u64, row: SiblingRow };
     struct SiblingRegister = sibling_register::SiblingRegister { version: u64, rows: Vec<(u8, SiblingRow)> };
+
+    struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64, sequence: u64 };
+    struct HoldRegister = hold_table::HoldRegister { agents: [HoldAgent; 8], histories: Vec<(u16, u64)> };
+    struct HoldEntry = hold_table::HoldEntry { key: [u8; 16], version: u64, expires_at: u64, ciphertext: Bytes };
+    struct ClaimWrite = hold_table::ClaimWrite { recovery_id: u64, covered_epochs: [u64; 8], entry: HoldEntry };
+    struct HoldTable = hold_table::HoldTable {
+        register: HoldRegister,
+        last_number: u64,
+        byte_count: u64,
+        entries: Vec<(u64, (u64, HoldEntry))>,
+        numbers: Vec<([u8; 16], u64)>,
+        expiries: Vec<(u64, u64)>,
+    };
 
     struct PolicyId = policy::PolicyId { name: String, version: u32 };
     struct JobSubject = subject::JobSubject {
@@ -84,7 +97,7 @@ define_stored_types! {
     struct AgentId = ids::AgentId { bank: u16, index: u8 };
     enum InputKind = batch::InputKind { Positions, Applications };
     struct InputReference = batch::InputReference {
-        agent: AgentId, kind: InputKind, sealed_rows: u64, used_rows: u64, digest: [u8; 32],
+        agent: AgentId, kind: InputKind, sealed_rows: u64, used_rows: u64, digest: [u8; 32], hold_epoch: u64,
     };
     struct ApplicationFacts = batch::ApplicationFacts { commitment: [u8; 32], options_commitment: [u8; 32], verdict_nonce: [u8; 16] };
     struct BatchLease = batch::BatchLease {
@@ -158,6 +171,7 @@ define_stored_types! {
     };
     struct NewJob = command::NewJob {
         request: Bytes, reference: Option<SealedReference>, timeout_ms: u32, route_revision: u64, checked_sequence: u64,
+        claim: Option<ClaimWrite>,
     };
     struct LeaseCommand = command::LeaseCommand {
         lease: BatchLease,
@@ -194,6 +208,7 @@ define_stored_types! {
         LoseFormerOutcomes { bank: u16, time: u64 },
         GrantLease(command: LeaseCommand),
         CompleteRows { group: u16, completions: Vec<RowCompletion> },
+        WriteHolds { bank: u16, register: HoldRegister, entries: Vec<HoldEntry> },
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -278,6 +293,7 @@ define_stored_types! {
         lost_entry_time: Option<u64>,
         former_decisions: Vec<ResumedDecision>,
         book: BookRecord,
+        holds: HoldTable,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {

@@ -95,6 +95,9 @@ impl Ledger {
             BankRequest::SwapSiblingRegister(write) => {
                 BankResponse::SiblingRegister(self.swap_sibling_register(agent, write).await?)
             }
+            BankRequest::SyncHolds(request) => {
+                BankResponse::Holds(self.sync_holds(bank, *request).await?.into())
+            }
             BankRequest::GetHistoryBounds => {
                 BankResponse::HistoryBounds(self.read_history_bounds().await?)
             }

@@ -11,6 +11,7 @@ mod group;
 mod health;
 mod heartbeats;
 mod history;
+mod holds;
 mod input_forwarding;
 mod input_repair;
 mod inputs;

@@ -171,6 +171,7 @@ impl Ledger {
         let (totals, retained) = (state.get_totals(), state.get_retained_sequences());
         gauge!("bulwark_ledger_version").set(state.get_parameters().version);
         gauge!("bulwark_ledger_live_jobs").set(state.count_live_jobs() as f64);
+        gauge!("bulwark_ledger_hold_bytes").set(state.count_hold_bytes() as f64);
         gauge!("bulwark_ledger_retained_jobs").set((retained.end - retained.start) as f64);
         gauge!("bulwark_ledger_pending_callbacks").set(state.count_callbacks() as f64);
         // A lower value than before the restart would look like a reset, and be counted again.

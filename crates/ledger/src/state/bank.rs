@@ -1,9 +1,14 @@
 //! One bank's fee totals and outbox.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bulwark_messages::ledger_api::Account;
-use bulwark_types::{book::BookRecord, sibling_register::SiblingRegister, time::Timestamp};
+use bulwark_types::{
+    book::BookRecord, hold_table::HoldTable, sibling_register::SiblingRegister, time::Timestamp,
+};
 
 use super::{
     Parameters,
@@ -34,6 +39,7 @@ pub(crate) struct Bank {
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
     pub webhooks: BTreeMap<u8, bool>,
     pub book: BookRecord,
+    pub holds: Arc<HoldTable>,
 }
 
 impl Bank {

@@ -12,6 +12,7 @@ use bulwark_messages::{
 use bulwark_types::{
     batch::{BatchLease, EncryptedRequest, RowSet},
     book::{BookClaim, BookReport},
+    hold_table::{ClaimWrite, HoldEntry, HoldRegister},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
     job::JobHeader,
     reference::SealedReference,
@@ -20,7 +21,9 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-use crate::state::{LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy, TerminalEntry};
+use crate::state::{
+    ClaimRefusal, LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy, TerminalEntry,
+};
 
 /// One change of a [`crate::state::LedgerState`].
 #[derive(Debug, Clone)]
@@ -44,6 +47,15 @@ pub enum Command {
         agent_index: u8,
         /// The row, and the version that the agent has read.
         write: SiblingWrite,
+    },
+    /// Merges an agent's write into its bank's table of holds.
+    WriteHolds {
+        /// The table's owner.
+        bank: BankId,
+        /// What the agent knows or proposes.
+        register: Box<HoldRegister>,
+        /// Changed claims, and those that a recovery has lost.
+        entries: Vec<HoldEntry>,
     },
     /// Removes callbacks from a bank's outbox.
     AcknowledgeCallbacks {
@@ -236,6 +248,8 @@ impl LeaseCommand {
 pub struct NewJob {
     /// For collecting the job again.
     pub request: EncryptedRequest,
+    /// The job's part of a hold.
+    pub claim: Option<Arc<ClaimWrite>>,
     /// As in the job's header.
     pub reference: Option<Box<SealedReference>>,
     /// The request's timeout.
@@ -255,7 +269,9 @@ pub enum RowRefusal {
     OtherLenders,
     /// The new job's cut-off has passed.
     PastCutoff,
-    /// The shard does not admit the books of these contributors.
+    /// The new job's claim is refused.
+    Claim(ClaimRefusal),
+    /// The shard does not admit the books of these contributors, or has fenced their agents.
     OutdatedBooks(Vec<BankId>),
     /// The saved job needs no lease, or can get none with the row's `attempt`.
     NotCollectable,

@@ -39,13 +39,16 @@ fn has_application(lease: &BatchLease, row_index: usize) -> bool {
 }
 
 impl LedgerState {
-    /// Lists the inputs of `command` that are from a book which the shard does not admit.
+    /// Lists the inputs of `command` that are from a book which the shard does not admit, or from a fenced agent.
     pub(super) fn list_outdated_inputs(&self, command: &LeaseCommand) -> Vec<InputReference> {
         let history = self.get_recovery_id();
         (command.lease.inputs.iter().zip(&command.book_claims))
             .filter_map(|(&input, &claim)| {
                 let record = self.get_book_record(input.agent.bank);
-                (!record.admits_claim(claim?, history)).then_some(input)
+                let is_fenced = input.kind == InputKind::Positions
+                    && !self.admits_hold_epoch(input.agent, input.hold_epoch);
+                (is_fenced || claim.is_some_and(|claim| !record.admits_claim(claim, history)))
+                    .then_some(input)
             })
             .collect()
     }
@@ -70,6 +73,9 @@ impl LedgerState {
             Some(job) => {
                 let cutoff = command.compute_cutoff(&header);
                 self.check_admission(&header, job.checked_sequence, job.route_revision, cutoff)?;
+                if let Some(claim) = &job.claim {
+                    (self.check_claim(header.submitter, claim)).map_err(RowRefusal::Claim)?;
+                }
                 job.reference.clone()
             }
             None => {
@@ -160,6 +166,9 @@ impl LedgerState {
         grant: RowGrant,
     ) -> Arc<LoggedJob> {
         let (request, cutoff) = (new_job.request.clone(), command.compute_cutoff(&header));
+        if let Some(claim) = &new_job.claim {
+            self.store_claim(header.submitter, claim);
+        }
         let row = RowSet::from_iter([grant.row_index.into()]);
         let job = Arc::new(LoggedJob::from_row(
             header,

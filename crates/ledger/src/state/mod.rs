@@ -11,6 +11,7 @@ pub mod command;
 mod forwarding;
 mod grants;
 pub(crate) mod group;
+mod holds;
 pub(crate) mod job;
 mod lease_assigner;
 mod lease_cursors;
@@ -58,6 +59,7 @@ pub use self::{
     command::{NewJob, RowRefusal},
     forwarding::RuleCopy,
     group::GroupLoad,
+    holds::ClaimRefusal,
     job::JobKey,
     job::LoggedJob,
     job::LoggedLease,
@@ -212,6 +214,7 @@ impl LedgerState {
         self.record_slot_change_ends();
         self.expire_leases(events);
         self.expire_rows(events);
+        self.expire_holds();
         (commands.into_iter())
             .map(|command| self.apply_command(command, events))
             .collect()
@@ -295,6 +298,14 @@ impl LedgerState {
             } => {
                 (self.banks.entry(bank).or_default().sibling_register)
                     .apply_write(agent_index, write);
+                CommandResult::Done
+            }
+            Command::WriteHolds {
+                bank,
+                register,
+                entries,
+            } => {
+                self.write_holds(bank, &register, &entries);
                 CommandResult::Done
             }
             Command::DiscardCallbacks { bank, end_sequence } => {

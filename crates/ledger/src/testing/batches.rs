@@ -54,6 +54,7 @@ impl TestLog {
                 kind,
                 sealed_rows: rows,
                 used_rows: rows,
+                hold_epoch: 0,
                 digest: Digest([bank.0 as u8; 32]),
             };
             (input, None)

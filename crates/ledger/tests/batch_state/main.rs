@@ -4,6 +4,7 @@
 mod admission;
 mod attempts;
 mod blocks;
+mod holds;
 mod random_logs;
 mod results;
 mod support;

@@ -169,6 +169,7 @@ impl TestCluster {
                     kind,
                     sealed_rows: rows,
                     used_rows: rows,
+                    hold_epoch: 0,
                     digest: input.get_digest(),
                 });
                 inputs.push(input);

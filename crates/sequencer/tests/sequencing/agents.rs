@@ -151,3 +151,19 @@ fn vote_from_an_outdated_book_never_counts() {
         2
     );
 }
+
+#[test]
+fn vote_of_a_fenced_agent_counts_only_after_it_has_joined_again() {
+    let mut world = World::new(1, 1);
+    world.view.banks.get_mut(&LENDER).unwrap().min_hold_epochs[0] = 2;
+    world.script = Box::new(|exchange| {
+        if exchange.agent.bank == LENDER {
+            exchange.edit_vote = match exchange.time_ms < 2400 {
+                true => |vote| vote.hold_epoch = 1,
+                false => |vote| vote.hold_epoch = 2,
+            };
+        }
+    });
+    assert_eq!(world.run_check().1, Err(RowError::OutdatedBook(LENDER)));
+    assert!((2400 - world.time_ms..300).contains(&measure_complete_check_ms(&mut world)));
+}

@@ -203,6 +203,7 @@ impl World {
         let submission = CheckSubmission {
             timeout_ms,
             route_revision: 0,
+            claim: None,
             borrower: BorrowerEnvelope {
                 borrower: EncryptedBorrower(wire::encode(&key)),
                 wrapped_keys: contributors
@@ -399,6 +400,7 @@ impl World {
             input_digest: None,
             reader_mask: 0b11111,
             book_claim: None,
+            hold_epoch: 0,
             applications: Vec::new(),
             failures: Vec::new(),
         };

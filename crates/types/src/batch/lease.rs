@@ -39,6 +39,8 @@ pub struct InputReference {
     pub used_rows: RowSet,
     /// See [`super::BatchInput::compute_digest`].
     pub digest: Digest,
+    /// As in the agent's vote.
+    pub hold_epoch: u64,
 }
 
 /// The public facts of one sealed application. Its MACs cover them.

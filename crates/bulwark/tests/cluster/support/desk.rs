@@ -11,7 +11,7 @@ use bulwark_types::{
     ids::{GroupId, JobId},
     receipt::Jwks,
 };
-use reqwest::RequestBuilder;
+use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -127,7 +127,13 @@ impl Desk {
     }
 
     pub fn build_read(&self, path: &str) -> RequestBuilder {
-        let request = self.client.get(format!("{}{path}", self.bank.url));
+        self.build_call(Method::GET, path)
+    }
+
+    pub fn build_call(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self
+            .client
+            .request(method, format!("{}{path}", self.bank.url));
         request.bearer_auth(self.bank.api_token.expose())
     }
 }

@@ -112,6 +112,9 @@ impl Ledger {
                 .is_well_formed(header.contributors.len()),
             "borrower is too long, or does not have one wrapped key for each contributor"
         );
+        if let Some(claim) = &submission.claim {
+            self.check_claim(header.submitter, claim)?;
+        }
         self.check_new_job(header, submission.route_revision, now)
     }
 

@@ -27,6 +27,7 @@ fn build_new_job(requests: &Requests) -> NewJob {
     NewJob {
         request: submission.request.clone(),
         reference: submission.header.reference.clone(),
+        claim: submission.claim.clone(),
         timeout_ms: submission.timeout_ms,
         route_revision: submission.route_revision,
         checked_sequence: requests.checked_sequence,
@@ -102,7 +103,7 @@ impl Leadership<'_> {
                 return self.sequencer.repeat_row(key, self.now);
             }
             Err(RowRefusal::PossibleDuplicate) => Some(CheckOutcome::PossibleDuplicate),
-            Err(RowRefusal::OtherLenders) => Some(CheckOutcome::Superseded),
+            Err(RowRefusal::OtherLenders | RowRefusal::Claim(_)) => Some(CheckOutcome::Superseded),
             Err(RowRefusal::PastCutoff) => {
                 Some(CheckOutcome::Refused(RowError::Overloaded(Refusal::Cutoff)))
             }

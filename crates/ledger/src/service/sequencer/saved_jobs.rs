@@ -38,6 +38,7 @@ fn build_row(job: CollectableJob, borrower: BorrowerEnvelope) -> Option<Row> {
         header,
         timeout_ms: job.timeout_ms,
         route_revision: 0,
+        claim: None,
         borrower,
         request: job.request,
     };

@@ -28,7 +28,11 @@ impl Leadership<'_> {
         let mut banks = self.build_bank_views(&cluster);
         let view = {
             let state = &self.ledger.shared.core.lock().state;
-            (banks.iter_mut()).for_each(|(&bank, view)| view.book = state.get_book_record(bank));
+            for (&bank, view) in &mut banks {
+                let agents = state.get_hold_table(bank).register.agents;
+                view.min_hold_epochs = agents.map(|agent| agent.min_epoch);
+                view.book = state.get_book_record(bank);
+            }
             ShardView {
                 recovery_id: state.get_recovery_id(),
                 history_complete_since: state.complete_since,

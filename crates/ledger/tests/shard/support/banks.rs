@@ -48,6 +48,7 @@ pub fn build_submission(
         header,
         timeout_ms,
         route_revision: 0,
+        claim: None,
         borrower: build_envelope(bank_count.into()),
         request: EncryptedRequest(vec![4; EncryptedRequest::LENGTH].into()),
     })
@@ -65,6 +66,7 @@ pub fn answer_collection(request: CollectionRequest) -> CollectionResponse {
             input_digest: Some(INPUT.compute_digest()),
             reader_mask: 0b11111,
             book_claim: None,
+            hold_epoch: 0,
             applications: (0..application_count).map(build_facts).collect(),
             failures: Vec::new(),
         })

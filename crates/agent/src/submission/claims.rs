@@ -1,0 +1,113 @@
+//! Submits a check together with the claim of its hold.
+//!
+//! Invariant: the claim is in place before the leader gets the check, and is withdrawn only if no copy of
+//! that submission can still be admitted.
+
+use std::sync::Arc;
+
+use bulwark_holds::{HoldError, NewClaim};
+use bulwark_messages::batch_api::CheckSubmission;
+use bulwark_types::options::HoldRequest;
+
+use super::Submission;
+use crate::{
+    ledger::{CheckAnswer, LedgerError},
+    shard::Shard,
+    submit_error::SubmitError,
+    validation::FieldError,
+};
+
+/// Each join of one of the bank's agents refuses the claims in flight once.
+const MAX_CLAIM_COUNT: usize = 3;
+
+impl Submission {
+    /// Sends `submission` to the leader. Sets `had_unknown_outcome` if a call without an answer may still save the job.
+    pub(super) async fn send_submission(
+        &self,
+        shard: &Shard,
+        submission: CheckSubmission,
+        had_unknown_outcome: &mut bool,
+    ) -> Result<CheckAnswer, SubmitError> {
+        let Some(hold) = &self.check.request.options.hold else {
+            return Ok((shard
+                .ledger
+                .submit_check(submission.into(), had_unknown_outcome))
+            .await?);
+        };
+        let result = self.send_claims(shard, &submission, hold, had_unknown_outcome);
+        match result.await {
+            Ok(result) => Ok(result?),
+            Err(error) => match self.find_saved_job(shard).await {
+                Some(result) => Ok(CheckAnswer::Saved(result?.into())),
+                None => Err(error),
+            },
+        }
+    }
+
+    /// The outer error is the hold's own, which a saved job of the key overrides.
+    async fn send_claims(
+        &self,
+        shard: &Shard,
+        submission: &CheckSubmission,
+        hold: &HoldRequest,
+        had_unknown_outcome: &mut bool,
+    ) -> Result<Result<CheckAnswer, LedgerError>, SubmitError> {
+        let (agent, header, request) = (&*self.agent, &submission.header, &self.check.request);
+        if !header.contributors.contains(&agent.bank) {
+            let cause = "needs a bank that contributes, and this one is inquiry-only";
+            return Err(SubmitError::InvalidField(FieldError::new("hold", cause)));
+        }
+        let arrival_time = header.deadline.subtract_ms(submission.timeout_ms.into());
+        for _ in 0..MAX_CLAIM_COUNT {
+            let claim = NewClaim {
+                hold_id: hold.id.clone(),
+                borrower_ids: request.borrower_ids.clone(),
+                amounts: request.application.get_new_loan(),
+                job_id: header.job_id,
+                shard: shard.id,
+                deadline: header.deadline,
+                expires_at: arrival_time.add_ms(1000 * u64::from(hold.ttl_seconds)),
+            };
+            let (claim_id, write) = match agent.holds.place_claim(agent, claim).await {
+                Ok((claim_id, write)) => (claim_id, Arc::new(write)),
+                Err(HoldError::Funded) if !*had_unknown_outcome => {
+                    return Err(SubmitError::HoldFunded);
+                }
+                Err(error) => return Err(SubmitError::Unknown(error.to_string())),
+            };
+            let submission = Arc::new(CheckSubmission {
+                claim: Some(write.clone()),
+                ..submission.clone()
+            });
+            let mut has_copy_in_flight = false;
+            let answer = shard
+                .ledger
+                .submit_check(submission, &mut has_copy_in_flight)
+                .await;
+            *had_unknown_outcome |= has_copy_in_flight;
+            let may_be_admitted = match &answer {
+                Ok(CheckAnswer::Saved(record)) => {
+                    let (agent, id, job_id) = (self.agent.clone(), shard.id, record.header.job_id);
+                    let wait_ms = self.check.timeout_ms;
+                    tokio::spawn(async move {
+                        agent.holds.follow_job(&*agent, id, job_id, wait_ms).await
+                    });
+                    job_id == header.job_id
+                }
+                Ok(_) | Err(LedgerError::Moved) => false,
+                Err(_) => true,
+            };
+            if !may_be_admitted && !has_copy_in_flight {
+                agent.holds.withdraw_claim(agent, claim_id).await;
+            }
+            if !matches!(answer, Ok(CheckAnswer::Rejected(_)))
+                || !agent.holds.is_claim_outdated(shard.id, &write).await
+            {
+                return Ok(answer);
+            }
+        }
+        Err(SubmitError::Unknown(
+            "the bank's agents keep joining again".into(),
+        ))
+    }
+}

@@ -1,0 +1,66 @@
+//! What the holds need of their process.
+
+use std::{io, sync::Arc};
+
+use bulwark_types::{
+    hold_table::{HoldPage, HoldSync},
+    ids::{JobId, ShardId},
+    keys::RootSecret,
+    time::Timestamp,
+};
+use bytes::Bytes;
+use rand::CryptoRng;
+
+use crate::{claim::Funding, file::FileWrite};
+
+/// What a linearizable read shows of a job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum JobOutcome {
+    /// The job has not ended.
+    Live,
+    /// Its verdict is an approval.
+    Approved,
+    /// It has another verdict, has failed or has expired.
+    Declined,
+    /// The shard has no such job, or its verdict is lost.
+    Unknown,
+}
+
+/// An agent's secret, clock, network, book and disk. A call that fails or times out returns `None`.
+#[allow(
+    async_fn_in_trait,
+    reason = "only callers that know the type spawn its futures"
+)]
+pub trait Host {
+    /// Returns the bank's root secret.
+    fn get_secret(&self) -> Arc<RootSecret>;
+
+    /// Returns whether the authority has declared the loss of a secret that was in use at ledger time `time`.
+    fn has_lost_secret_of(&self, time: Timestamp) -> bool;
+
+    /// Returns a generator whose output is independent of every earlier one's.
+    fn create_rng(&self) -> impl CryptoRng;
+
+    /// Returns a lower bound on the ledger time of `shard`, unless it has never answered.
+    fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp>;
+
+    /// Sends `shard` a `BankRequest::SyncHolds`.
+    async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage>;
+
+    /// Reads a job of the bank, and waits up to `wait_ms` for its end.
+    async fn fetch_outcome(
+        &self,
+        shard: ShardId,
+        job_id: JobId,
+        wait_ms: u32,
+    ) -> Option<JobOutcome>;
+
+    /// Returns the result of [`crate::HoldKeeper::answer_sibling`] at the bank's agent with `agent_index`.
+    async fn call_sibling(&self, agent_index: u8, message: Bytes) -> Option<()>;
+
+    /// Returns for each of `fundings` whether every book that any check can still use has its loan.
+    async fn find_booked_loans(&self, fundings: &[&Funding]) -> Option<Vec<bool>>;
+
+    /// Returns once `write` would outlast a power loss. Only one call is in progress.
+    async fn write_file(&self, write: FileWrite) -> io::Result<()>;
+}

@@ -1,0 +1,232 @@
+//! The state that an agent's requests and background tasks share, and the read that a vote needs.
+
+mod maintenance;
+mod replication;
+mod requests;
+mod shard_sync;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bulwark_types::{
+    borrower_id::{IdSchemes, PositionQuery},
+    hold_table::{HoldCursor, ShardHistory},
+    ids::{JobId, ShardId},
+    keys::RootSecret,
+    time::Timestamp,
+};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::timeout};
+
+pub use self::requests::NewClaim;
+use crate::{
+    claim::{Claim, ClaimId},
+    claim_store::{ClaimStore, HeldClaims},
+    file::decode_file,
+    host::Host,
+    membership::Membership,
+    timing::{CATCH_UP_TIMEOUT, REPLICATION_TIMEOUT},
+};
+
+/// Why a request about holds has failed. No message has a borrower or an amount.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum HoldError {
+    #[error("the bank has no active hold with this ID")]
+    NotFound,
+    #[error("the hold is funded, and its loan is not yet in the book")]
+    Funded,
+    #[error("this agent is new, restarted or fenced, and has yet to read the bank's holds")]
+    CatchingUp,
+    #[error("this agent may lack holds, and cannot read those of shard {0}")]
+    SilentShard(ShardId),
+    #[error("no shard has answered, or each one's table of holds is full")]
+    NoShard,
+    #[error("the hold has not reached this agent's disk within {REPLICATION_TIMEOUT:?}")]
+    NotWritten,
+    #[error(
+        "the bank's agent with index {0} does not store holds, and cannot be fenced unless every shard answers"
+    )]
+    NotReplicated(u8),
+}
+
+struct State {
+    store: ClaimStore,
+    membership: Membership,
+    cursors: BTreeMap<ShardId, HoldCursor>,
+    /// For each shard that has answered, the recovery ID of that answer and the claims to write there.
+    outboxes: BTreeMap<ShardId, (u64, BTreeSet<ClaimId>)>,
+    /// The changes that the file lacks.
+    unwritten_claims: Vec<Arc<Claim>>,
+    /// How many writes of the file have begun.
+    write_count: u64,
+    write_error: Option<String>,
+    /// The jobs whose claims are being released at the siblings.
+    releasing_jobs: BTreeSet<JobId>,
+    /// The epoch in which the outcomes of all claims were last looked up.
+    settled_epoch: Option<u64>,
+}
+
+impl State {
+    fn merge_claim(&mut self, claim: &Arc<Claim>) {
+        if !self.store.merge_claim(claim) {
+            return;
+        }
+        self.unwritten_claims.push(claim.clone());
+        if claim.is_changed() {
+            (self.outboxes.values_mut()).for_each(|(_, ids)| _ = ids.insert(claim.id));
+        }
+    }
+
+    /// Returns the agent's epoch, if it has every claim and counts no declined one that it could know of.
+    fn get_epoch(&self) -> Option<u64> {
+        (self.membership.get_epoch()).filter(|&epoch| self.settled_epoch == Some(epoch))
+    }
+
+    fn describe_catch_up(&self) -> HoldError {
+        let shard = self.membership.list_silent_shards().next();
+        shard.map_or(HoldError::CatchingUp, HoldError::SilentShard)
+    }
+
+    /// Returns why the agent cannot contribute or take holds.
+    fn describe_fault(&self) -> Option<String> {
+        match self.get_epoch() {
+            None => Some(self.describe_catch_up().to_string()),
+            Some(_) => self.write_error.clone(),
+        }
+    }
+
+    /// Returns a lower bound on the ledger time of the shards that have answered.
+    fn get_time(&self, host: &impl Host) -> Timestamp {
+        let times = (self.membership.list_shards()).filter_map(|id| host.get_ledger_time(id));
+        times.min().unwrap_or_default()
+    }
+}
+
+/// One agent's copy of its bank's holds. It works only while [`Self::run_tasks`] runs.
+pub struct HoldKeeper {
+    agent_index: u8,
+    state: Mutex<State>,
+    /// Changes with the membership, and whenever a shard may need a request.
+    changes: watch::Sender<()>,
+    /// The file must be written this many times.
+    requested_write_count: watch::Sender<u64>,
+    /// The number of the last write that has succeeded. It has all that earlier ones had.
+    durable_write_count: watch::Sender<u64>,
+}
+
+impl HoldKeeper {
+    /// Starts with the `file_content` of the agent's last run, which may be empty, outdated or damaged.
+    pub fn new(agent_index: u8, secret: &RootSecret, file_content: &[u8]) -> Self {
+        let (file, mut store) = (decode_file(secret, file_content), ClaimStore::default());
+        (file.claims.iter()).for_each(|claim| _ = store.merge_claim(claim));
+        let state = State {
+            store,
+            membership: Membership::new(agent_index, file.join, file.sequence),
+            cursors: file.cursors,
+            outboxes: BTreeMap::new(),
+            unwritten_claims: Vec::new(),
+            write_count: 0,
+            write_error: None,
+            releasing_jobs: BTreeSet::new(),
+            settled_epoch: None,
+        };
+        Self {
+            agent_index,
+            state: state.into(),
+            changes: Default::default(),
+            requested_write_count: Default::default(),
+            durable_write_count: Default::default(),
+        }
+    }
+
+    /// Adds shards that can have jobs.
+    pub fn add_shards(&self, ids: impl IntoIterator<Item = ShardId>) {
+        self.update_state(|state| (ids.into_iter()).for_each(|id| state.membership.add_shard(id)));
+    }
+
+    /// Runs the background tasks, and never returns.
+    pub async fn run_tasks(&self, host: &impl Host) {
+        futures::join!(
+            self.sync_shards_forever(host),
+            self.write_file_forever(host),
+            self.join_forever(host),
+            self.settle_claims_forever(host),
+            self.close_booked_claims_forever(host),
+        );
+    }
+
+    /// Waits until the agent has caught up, or a fence or a silent shard delays that. Returns its fault.
+    pub async fn wait_for_start(&self) -> Option<String> {
+        self.wait_until(|state| {
+            let membership = &state.membership;
+            let is_delayed = membership.is_fenced(self.agent_index) || membership.is_join_blocked();
+            (state.get_epoch().is_some() || is_delayed).then(|| state.describe_fault())
+        })
+        .await
+    }
+
+    /// Waits until the agent's fault differs from `known_fault`, and returns it.
+    pub async fn watch_fault(&self, known_fault: Option<&str>) -> Option<String> {
+        self.wait_until(|state| {
+            Some(state.describe_fault()).filter(|fault| fault.as_deref() != known_fault)
+        })
+        .await
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let output = update(&mut self.state.lock());
+        self.changes.send_replace(());
+        output
+    }
+
+    /// Returns the first output of `find_output`, which is called again after each [`Self::update_state`].
+    async fn wait_until<T>(&self, mut find_output: impl FnMut(&mut State) -> Option<T>) -> T {
+        let mut changes = self.changes.subscribe();
+        loop {
+            let output = find_output(&mut self.state.lock());
+            match output {
+                Some(output) => return output,
+                None => drop(changes.changed().await),
+            }
+        }
+    }
+
+    /// Like [`Self::wait_until`], for an output that needs an agent that has caught up.
+    async fn wait_for_catch_up<T>(
+        &self,
+        mut find_output: impl FnMut(&mut State, u64) -> Option<T>,
+    ) -> Result<T, HoldError> {
+        let output = self.wait_until(|state| match state.get_epoch() {
+            Some(epoch) => find_output(state, epoch).map(Some),
+            None => state.membership.is_join_blocked().then_some(None),
+        });
+        let output = timeout(CATCH_UP_TIMEOUT, output).await;
+        (output.ok().flatten()).ok_or_else(|| self.state.lock().describe_catch_up())
+    }
+
+    /// Returns what `rows` must count in a vote for a batch of `history`. `time` is a lower bound on its ledger
+    /// time. No wait and no error depends on `rows`.
+    pub async fn find_held_claims(
+        &self,
+        history: ShardHistory,
+        rows: &[PositionQuery<'_>],
+        schemes: &IdSchemes,
+        time: Timestamp,
+    ) -> Result<HeldClaims, HoldError> {
+        let find_claims = |state: &mut State, epoch| {
+            (state.membership.has_joined(history))
+                .then(|| state.store.find_held_claims(rows, schemes, time, epoch))
+        };
+        {
+            let state = &mut *self.state.lock();
+            if let Some(claims) = (state.get_epoch()).and_then(|epoch| find_claims(state, epoch)) {
+                return Ok(claims);
+            }
+        }
+        self.update_state(|state| state.membership.request_read(history.0));
+        self.wait_for_catch_up(find_claims).await
+    }
+}

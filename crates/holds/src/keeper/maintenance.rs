@@ -1,0 +1,115 @@
+//! The background work that no request waits for: joins, the outcomes of orphaned claims, and booked loans.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bulwark_types::ids::ShardId;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+
+use super::HoldKeeper;
+use crate::{
+    claim::{Claim, ClaimState},
+    host::{Host, JobOutcome},
+    timing::{FENCE_TIMEOUT, JOIN_INTERVAL, SYNC_INTERVAL},
+};
+
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 128;
+
+impl HoldKeeper {
+    /// Returns whether a fenced agent would stay unfenced: it can store claims, and reaches whoever takes them.
+    async fn is_join_useful(&self, host: &impl Host) -> bool {
+        let siblings = Vec::from_iter(self.state.lock().membership.list_preceding_siblings());
+        self.send_claims(host, siblings, &[]).await
+            && timeout(FENCE_TIMEOUT, self.sync_file()).await.is_ok()
+    }
+
+    pub(super) async fn join_forever(&self, host: &impl Host) {
+        loop {
+            let is_fenced = self.wait_until(|state| {
+                (state.membership.can_start_join())
+                    .then(|| state.membership.is_fenced(self.agent_index))
+            });
+            if !is_fenced.await || self.is_join_useful(host).await {
+                self.update_state(|state| state.membership.start_join());
+            }
+            sleep(JOIN_INTERVAL).await;
+        }
+    }
+
+    /// Returns the claim's shard if it has not answered.
+    async fn look_up_outcome(&self, host: &impl Host, claim: Arc<Claim>) -> Result<(), ShardId> {
+        let has_ended = host.get_ledger_time(claim.shard) > Some(claim.deadline);
+        let recovery_id = self.state.lock().membership.get_recovery_id(claim.shard);
+        // Otherwise the shard's table shows whether the job was admitted.
+        let may_be_forgotten = claim.state == ClaimState::Admitted
+            || recovery_id.is_some_and(|id| id != claim.recovery_id);
+        let state = match host.fetch_outcome(claim.shard, claim.id.job_id, 0).await {
+            None => return Err(claim.shard),
+            Some(JobOutcome::Approved) => ClaimState::Approved,
+            Some(JobOutcome::Declined) => ClaimState::Declined,
+            Some(JobOutcome::Unknown) if has_ended && may_be_forgotten => ClaimState::Unknown,
+            Some(JobOutcome::Unknown | JobOutcome::Live) => return Ok(()),
+        };
+        self.merge_claims(&[claim.with_state(state)]);
+        Ok(())
+    }
+
+    /// Looks up the outcomes of the claims whose deadlines have passed, or with `includes_live` of all.
+    async fn settle_claims(&self, host: &impl Host, includes_live: bool) {
+        let (claims, mut silent_shards) = {
+            let state = &mut *self.state.lock();
+            let time = state.get_time(host);
+            state.store.remove_ended_claims(time);
+            // A cancelled request leaves its job there.
+            (state.releasing_jobs).retain(|&id| state.store.list_job_claims(id).next().is_some());
+            let claims = (state.store.list_unsettled_claims())
+                .filter(|claim| includes_live || claim.deadline < time);
+            let silent_shards = BTreeSet::from_iter(state.membership.list_silent_shards());
+            (Vec::from_iter(claims.cloned()), silent_shards)
+        };
+        let mut lookups = FuturesUnordered::new();
+        for claim in claims {
+            if lookups.len() >= MAX_CONCURRENT_LOOKUP_COUNT
+                && let Some(Err(shard)) = lookups.next().await
+            {
+                silent_shards.insert(shard);
+            }
+            if !silent_shards.contains(&claim.shard) {
+                lookups.push(self.look_up_outcome(host, claim));
+            }
+        }
+        while lookups.next().await.is_some() {}
+    }
+
+    pub(super) async fn settle_claims_forever(&self, host: &impl Host) {
+        loop {
+            let new_epoch = self.wait_until(|state| {
+                (state.membership.get_epoch()).filter(|&epoch| state.settled_epoch != Some(epoch))
+            });
+            let new_epoch = timeout(SYNC_INTERVAL, new_epoch).await.ok();
+            if new_epoch.is_some() {
+                self.request_write();
+            }
+            self.settle_claims(host, new_epoch.is_some()).await;
+            self.update_state(|state| state.settled_epoch = new_epoch.or(state.settled_epoch));
+        }
+    }
+
+    pub(super) async fn close_booked_claims_forever(&self, host: &impl Host) {
+        loop {
+            sleep(SYNC_INTERVAL).await;
+            let claims = Vec::from_iter(self.state.lock().store.list_funded_claims().cloned());
+            if claims.is_empty() {
+                continue;
+            }
+            let fundings = Vec::from_iter(claims.iter().filter_map(|claim| claim.get_funding()));
+            let is_booked = host.find_booked_loans(&fundings).await.unwrap_or_default();
+            self.update_state(|state| {
+                let closed = ClaimState::Closed(state.get_time(host));
+                for (claim, _) in claims.iter().zip(is_booked).filter(|entry| entry.1) {
+                    state.merge_claim(&claim.with_state(closed.clone()));
+                }
+            });
+        }
+    }
+}

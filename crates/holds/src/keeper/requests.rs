@@ -1,0 +1,300 @@
+//! What a bank's own desk does with holds: it places, reads, funds and deletes them.
+
+use std::sync::Arc;
+
+use bulwark_types::{
+    hold_table::{ClaimWrite, HoldEntry, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
+    ids::{JobId, ShardId},
+    time::Timestamp,
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::Rng;
+
+use super::{HoldError, HoldKeeper, State};
+use crate::{
+    cipher::build_entry,
+    claim::{Amounts, Claim, ClaimId, ClaimState, Funding, Hold},
+    host::{Host, JobOutcome},
+};
+
+/// The hold of one submission.
+pub struct NewClaim {
+    /// The desk's ID.
+    pub hold_id: String,
+    /// The applicants, as they were submitted.
+    pub borrower_ids: Vec<String>,
+    /// The new loan.
+    pub amounts: Amounts,
+    /// The public ID of the submission's job.
+    pub job_id: JobId,
+    /// The job's shard.
+    pub shard: ShardId,
+    /// The job's deadline, until which the claim counts at least.
+    pub deadline: Timestamp,
+    /// The ledger time at which its time to live ends.
+    pub expires_at: Timestamp,
+}
+
+impl State {
+    fn has_funded_claim(&self, hold_id: &str) -> bool {
+        (self.store.list_hold_claims(hold_id)).any(|claim| claim.get_funding().is_some())
+    }
+}
+
+impl HoldKeeper {
+    /// Returns once every later vote of the bank counts `new_claim`, if its job is submitted with the result.
+    pub async fn place_claim(
+        &self,
+        host: &impl Host,
+        new_claim: NewClaim,
+    ) -> Result<(ClaimId, ClaimWrite), HoldError> {
+        let (shard, job_id) = (new_claim.shard, new_claim.job_id);
+        if self
+            .state
+            .lock()
+            .membership
+            .get_recovery_id(shard)
+            .is_none()
+        {
+            self.add_shards([shard]);
+        }
+        let find_recovery_id = |state: &mut State, _| {
+            (state.membership.get_recovery_id(shard))
+                .filter(|&id| state.membership.has_joined((shard, id)))
+        };
+        let claim = Arc::new(Claim {
+            recovery_id: self.wait_for_catch_up(find_recovery_id).await?,
+            id: ClaimId {
+                job_id,
+                nonce: host.create_rng().random(),
+            },
+            hold_id: new_claim.hold_id,
+            borrower_ids: new_claim.borrower_ids,
+            amounts: new_claim.amounts,
+            shard,
+            deadline: new_claim.deadline,
+            expires_at: new_claim.expires_at.max(new_claim.deadline),
+            state: ClaimState::Submitted,
+        });
+        {
+            let state = &mut *self.state.lock();
+            if state.has_funded_claim(&claim.hold_id) {
+                return Err(HoldError::Funded);
+            }
+            state.merge_claim(&claim);
+        }
+        match self
+            .replicate_claims(host, std::slice::from_ref(&claim))
+            .await
+        {
+            Ok(covered_epochs) => {
+                let admitted = claim.with_state(ClaimState::Admitted);
+                let write = ClaimWrite {
+                    recovery_id: claim.recovery_id,
+                    covered_epochs,
+                    entry: build_entry(&host.get_secret(), &admitted, &mut host.create_rng()),
+                };
+                Ok((claim.id, write))
+            }
+            Err(error) => {
+                self.withdraw_claim(host, claim.id).await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Releases a claim whose submission is not admitted, and has no copy in flight.
+    pub async fn withdraw_claim(&self, host: &impl Host, id: ClaimId) {
+        let claim = self.state.lock().store.get_claim(id).cloned();
+        let claims = Vec::from_iter(claim.map(|claim| claim.with_state(ClaimState::Withdrawn)));
+        self.merge_claims(&claims);
+        self.announce_claims(host, &claims).await;
+    }
+
+    /// Waits for the end of the admitted job `job_id`, and records its outcome.
+    pub async fn follow_job(&self, host: &impl Host, shard: ShardId, job_id: JobId, wait_ms: u32) {
+        if let Some(outcome) = host.fetch_outcome(shard, job_id, wait_ms).await {
+            let claims = self.record_outcome(host, job_id, outcome).await;
+            self.announce_claims(host, &claims).await;
+        }
+    }
+
+    /// Returns once no agent that answers counts a claim of `job_id` that `outcome` releases. So a desk that
+    /// has seen a decline can apply elsewhere at once.
+    pub async fn settle_job(&self, host: &impl Host, job_id: JobId, outcome: JobOutcome) {
+        self.record_outcome(host, job_id, outcome).await;
+    }
+
+    /// Returns the claims that the siblings have yet to be told of.
+    async fn record_outcome(
+        &self,
+        host: &impl Host,
+        job_id: JobId,
+        outcome: JobOutcome,
+    ) -> Vec<Arc<Claim>> {
+        let new_state = match outcome {
+            JobOutcome::Approved => ClaimState::Approved,
+            JobOutcome::Declined => ClaimState::Declined,
+            JobOutcome::Live | JobOutcome::Unknown => return Vec::new(),
+        };
+        let claims = {
+            let state = &mut *self.state.lock();
+            let is_releasing = state.releasing_jobs.contains(&job_id);
+            let claims = Vec::from_iter(
+                (state.store.list_job_claims(job_id))
+                    .filter(|claim| match outcome {
+                        JobOutcome::Approved => !claim.is_released() && !claim.is_changed(),
+                        _ => claim.state < new_state || is_releasing,
+                    })
+                    .map(|claim| claim.with_state(new_state.clone())),
+            );
+            claims.iter().for_each(|claim| state.merge_claim(claim));
+            if outcome == JobOutcome::Approved || claims.is_empty() {
+                return claims;
+            }
+            state.releasing_jobs.insert(job_id);
+            claims
+        };
+        self.announce_claims(host, &claims).await;
+        self.state.lock().releasing_jobs.remove(&job_id);
+        Vec::new()
+    }
+
+    /// Returns once any shard of the join has stored `entries`, and this agent knows that shard's register.
+    async fn write_to_any_shard(
+        &self,
+        host: &impl Host,
+        entries: Vec<HoldEntry>,
+    ) -> Result<(), HoldError> {
+        let request = HoldSync {
+            entries,
+            ..HoldSync::default()
+        };
+        let shards = Vec::from_iter(self.state.lock().membership.list_joined_shards());
+        let mut calls = FuturesUnordered::new();
+        for shard in shards {
+            calls.push(host.sync_shard(shard, request.clone()));
+        }
+        while let Some(page) = calls.next().await {
+            if let Some(page) = page.filter(|page| page.has_stored_entries) {
+                self.update_state(|state| state.membership.record_register(&page.register));
+                return Ok(());
+            }
+        }
+        Err(HoldError::NoShard)
+    }
+
+    /// Calls `read_state` with the ledger time, in a state that has every acknowledged claim and change.
+    async fn read_linearizably<T>(
+        &self,
+        host: &impl Host,
+        mut read_state: impl FnMut(&mut State, Timestamp) -> T,
+    ) -> Result<T, HoldError> {
+        self.wait_for_catch_up(|_, _| Some(())).await?;
+        // Every shard has a fence that has let a claim skip this agent.
+        self.write_to_any_shard(host, Vec::new()).await?;
+        let read_timed_state = |state: &mut State, _| {
+            let time = state.get_time(host);
+            (time > Timestamp::default()).then(|| read_state(state, time))
+        };
+        self.wait_for_catch_up(read_timed_state).await
+    }
+
+    /// Returns once `claims` outlast any disk, and every later vote has them.
+    async fn commit_changes(
+        &self,
+        host: &impl Host,
+        claims: &[Arc<Claim>],
+    ) -> Result<(), HoldError> {
+        if claims.is_empty() {
+            return Err(HoldError::NotFound);
+        }
+        self.update_state(|state| claims.iter().for_each(|claim| state.merge_claim(claim)));
+        for claims in claims.chunks(MAX_WRITTEN_ENTRY_COUNT) {
+            let secret = host.get_secret();
+            let entries = Vec::from_iter(
+                (claims.iter()).map(|claim| build_entry(&secret, claim, &mut host.create_rng())),
+            );
+            // A join that this shard has yet to see reads the entries. Every other one is now known.
+            self.write_to_any_shard(host, entries).await?;
+            self.replicate_claims(host, claims).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the first `max_count` active holds whose IDs follow `after`.
+    pub async fn list_holds(
+        &self,
+        host: &impl Host,
+        after: &str,
+        max_count: usize,
+    ) -> Result<Vec<Hold>, HoldError> {
+        self.read_linearizably(host, |state, time| {
+            let holds = (state.store.list_holds(after, time)).filter(|hold| hold.id != after);
+            holds.take(max_count).collect()
+        })
+        .await
+    }
+
+    /// Returns the active hold with `hold_id`.
+    pub async fn get_hold(&self, host: &impl Host, hold_id: &str) -> Result<Hold, HoldError> {
+        let claims = self.read_linearizably(host, |state, time| {
+            let claims = state.store.list_hold_claims(hold_id);
+            Vec::from_iter(claims.filter(|claim| claim.is_active(time)).cloned())
+        });
+        Hold::from_claims(claims.await?).ok_or(HoldError::NotFound)
+    }
+
+    /// Makes the active claims of `hold_id` count until a book from now on has `loan_id`, which defaults to that
+    /// of an earlier funding, or else to `hold_id`. A repeat changes nothing.
+    pub async fn fund_hold(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        loan_id: Option<&str>,
+    ) -> Result<Hold, HoldError> {
+        let claims = self.read_linearizably(host, |state, time| {
+            let fundings =
+                (state.store.list_hold_claims(hold_id)).filter_map(|claim| claim.get_funding());
+            let former_loan_id = fundings.max().map(|funding| funding.loan_id.as_str());
+            let loan_id = loan_id.or(former_loan_id).unwrap_or(hold_id);
+            let fund_claim = |claim: &Arc<Claim>| {
+                let funded_at = match claim.get_funding() {
+                    Some(funding) if funding.loan_id == loan_id => funding.funded_at,
+                    Some(funding) => time.max(funding.funded_at.add_ms(1)),
+                    None => time,
+                };
+                let loan_id = loan_id.to_owned();
+                claim.with_state(ClaimState::Funded(Funding { funded_at, loan_id }))
+            };
+            let claims = state.store.list_hold_claims(hold_id);
+            Vec::from_iter(claims.filter(|claim| claim.is_active(time)).map(fund_claim))
+        });
+        let claims = claims.await?;
+        self.commit_changes(host, &claims).await?;
+        Hold::from_claims(claims).ok_or(HoldError::NotFound)
+    }
+
+    /// Releases the claims of `hold_id`. It fails for a funded hold, unless `includes_funded` is set.
+    pub async fn delete_hold(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        includes_funded: bool,
+    ) -> Result<(), HoldError> {
+        let claims = self.read_linearizably(host, |state, time| {
+            if !includes_funded && state.has_funded_claim(hold_id) {
+                return Err(HoldError::Funded);
+            }
+            let claims = (state.store.list_hold_claims(hold_id))
+                .filter(|claim| claim.is_changed() || claim.is_active(time));
+            // An earlier deletion may have failed before it reached the shards or the siblings.
+            Ok(Vec::from_iter(claims.map(|claim| match claim.state {
+                ClaimState::Funded(_) => claim.with_state(ClaimState::Closed(time)),
+                ClaimState::Closed(_) => claim.clone(),
+                _ => claim.with_state(ClaimState::Deleted),
+            })))
+        });
+        self.commit_changes(host, &claims.await??).await
+    }
+}

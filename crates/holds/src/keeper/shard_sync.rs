@@ -1,0 +1,181 @@
+//! Keeps one request to each shard in progress or due. It writes the register and the changed claims, and
+//! reads the entries that the agent lacks.
+
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
+
+use bulwark_types::{
+    hold_table::{ClaimWrite, HoldPage, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
+    ids::ShardId,
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+
+use super::{HoldKeeper, State};
+use crate::{
+    cipher::{build_entry, decrypt_value},
+    claim::{Claim, ClaimState},
+    host::Host,
+    timing::{CATCH_UP_TIMEOUT, JOIN_INTERVAL, RETRY_DELAY, SILENCE_TIMEOUT, SYNC_INTERVAL},
+};
+
+/// Lists the forms in which the history `recovery_id` of `shard` must be given `claim`. Every shard gets a
+/// change. A recovered shard gets each of its claims again, whatever the verdict.
+fn list_stored_forms(claim: &Arc<Claim>, shard: ShardId, recovery_id: u64) -> Vec<Arc<Claim>> {
+    let may_be_lost = claim.shard == shard
+        && claim.recovery_id != recovery_id
+        && claim.state != ClaimState::Withdrawn;
+    match (may_be_lost, claim.is_changed()) {
+        (true, true) => vec![claim.with_state(ClaimState::Admitted), claim.clone()],
+        (false, false) => Vec::new(),
+        _ => vec![claim.clone()],
+    }
+}
+
+/// Returns `None` if an entry is under a version of the root secret that this agent has yet to get.
+fn decrypt_page(host: &impl Host, shard: ShardId, page: &HoldPage) -> Option<Vec<Arc<Claim>>> {
+    let (secret, mut claims) = (host.get_secret(), Vec::new());
+    for (stored_at, ciphertext) in &page.entries {
+        match decrypt_value(&secret, ciphertext) {
+            None if !host.has_lost_secret_of(*stored_at) => return None,
+            claim => claims.extend(claim),
+        }
+    }
+    let lost_count = page.entries.len() - claims.len();
+    if lost_count > 0 {
+        tracing::error!(%shard, lost_count, "holds under a lost root secret no longer count");
+    }
+    Some(claims)
+}
+
+impl State {
+    /// Lists the claims that the table of `history` would have if their jobs had been admitted.
+    fn list_submitted_claims(&self, history: (ShardId, u64)) -> impl Iterator<Item = &Arc<Claim>> {
+        self.store.list_unsettled_claims().filter(move |claim| {
+            claim.state == ClaimState::Submitted && (claim.shard, claim.recovery_id) == history
+        })
+    }
+
+    /// Removes the claims of one request from the outbox of `shard`.
+    fn take_outbox_claims(&mut self, shard: ShardId) -> Vec<Arc<Claim>> {
+        let Some((recovery_id, ids)) = self.outboxes.get_mut(&shard) else {
+            return Vec::new();
+        };
+        let ids = std::iter::from_fn(|| ids.pop_first()).take(MAX_WRITTEN_ENTRY_COUNT / 2);
+        (ids.filter_map(|id| self.store.get_claim(id)))
+            .flat_map(|claim| list_stored_forms(claim, shard, *recovery_id))
+            .collect()
+    }
+
+    fn apply_page(&mut self, shard: ShardId, page: &HoldPage, claims: &[Arc<Claim>]) {
+        let recovery_id = page.cursor.recovery_id;
+        if (self.outboxes.get(&shard)).is_none_or(|(id, _)| *id != recovery_id) {
+            let ids = (self.store.list_claims())
+                .filter(|claim| !list_stored_forms(claim, shard, recovery_id).is_empty())
+                .map(|claim| claim.id);
+            self.outboxes.insert(shard, (recovery_id, ids.collect()));
+        }
+        claims.iter().for_each(|claim| self.merge_claim(claim));
+        self.cursors.insert(shard, page.cursor);
+        let withdrawn_claims = Vec::from_iter(
+            (self.list_submitted_claims((shard, recovery_id)))
+                .filter(|claim| page.is_last && claim.deadline < page.time)
+                .map(|claim| claim.with_state(ClaimState::Withdrawn)),
+        );
+        (withdrawn_claims.iter()).for_each(|claim| self.merge_claim(claim));
+    }
+}
+
+impl HoldKeeper {
+    /// Returns `None` after a failure, and otherwise whether the shard has no further entry.
+    async fn sync_shard(&self, host: &impl Host, shard: ShardId) -> Option<bool> {
+        let time = host.get_ledger_time(shard).unwrap_or_default();
+        let (request_number, mut request, written_claims) = {
+            let state = &mut *self.state.lock();
+            let (request_number, register) = state.membership.start_request();
+            let cursor = state.cursors.get(&shard).copied().unwrap_or_default();
+            let request = HoldSync {
+                register,
+                entries: Vec::new(),
+                cursor: Some(cursor),
+                needs_current_time: (state.list_submitted_claims((shard, cursor.recovery_id)))
+                    .any(|claim| claim.deadline < time),
+            };
+            (request_number, request, state.take_outbox_claims(shard))
+        };
+        let secret = host.get_secret();
+        request.entries = (written_claims.iter())
+            .map(|claim| build_entry(&secret, claim, &mut host.create_rng()))
+            .collect();
+        let mut call = pin!(host.sync_shard(shard, request));
+        let page = match timeout(SILENCE_TIMEOUT, &mut call).await {
+            Ok(page) => page,
+            Err(_) => {
+                self.update_state(|state| state.membership.record_silence(shard));
+                call.await
+            }
+        };
+        let claims = (page.as_ref()).and_then(|page| decrypt_page(host, shard, page));
+        self.update_state(|state| {
+            let is_stored = page.as_ref().is_some_and(|page| page.has_stored_entries);
+            if !is_stored && let Some((_, ids)) = state.outboxes.get_mut(&shard) {
+                ids.extend(written_claims.iter().map(|claim| claim.id));
+            }
+            let (Some(page), Some(claims)) = (&page, claims) else {
+                page.inspect(|page| state.membership.record_register(&page.register));
+                state.membership.record_silence(shard);
+                return None;
+            };
+            state.apply_page(shard, page, &claims);
+            state.membership.record_page(shard, request_number, page);
+            is_stored.then_some(page.is_last)
+        })
+    }
+
+    async fn sync_shard_forever(&self, host: &impl Host, shard: ShardId) {
+        loop {
+            match self.sync_shard(host, shard).await {
+                None => sleep(RETRY_DELAY).await,
+                Some(false) => {}
+                Some(true) => {
+                    // A fenced agent must learn soon that its sibling is down.
+                    let interval = match self.state.lock().membership.get_epoch() {
+                        Some(_) => SYNC_INTERVAL,
+                        None => JOIN_INTERVAL,
+                    };
+                    let need = self.wait_until(|state| {
+                        let has_claims = !state.outboxes[&shard].1.is_empty();
+                        (has_claims || state.membership.needs_request(shard)).then_some(())
+                    });
+                    drop(timeout(interval, need).await);
+                }
+            }
+        }
+    }
+
+    pub(super) async fn sync_shards_forever(&self, host: &impl Host) {
+        let (mut tasks, mut started_shards) = (FuturesUnordered::new(), BTreeSet::new());
+        loop {
+            let new_shard = self.wait_until(|state| {
+                (state.membership.list_shards()).find(|id| !started_shards.contains(id))
+            });
+            let shard = tokio::select! {
+                biased;
+                shard = new_shard => shard,
+                Some(()) = tasks.next() => continue,
+            };
+            started_shards.insert(shard);
+            tasks.push(self.sync_shard_forever(host, shard));
+        }
+    }
+
+    /// Reads `shard` again, and returns whether it would admit a new claim that it refuses with `write`.
+    pub async fn is_claim_outdated(&self, shard: ShardId, write: &ClaimWrite) -> bool {
+        let number = self.update_state(|state| state.membership.request_read(shard));
+        let answer =
+            self.wait_until(|state| state.membership.has_answered(shard, number).then_some(()));
+        drop(timeout(CATCH_UP_TIMEOUT, answer).await);
+        let membership = &self.state.lock().membership;
+        membership.get_known_epochs() != write.covered_epochs
+            || membership.get_recovery_id(shard) != Some(write.recovery_id)
+    }
+}

@@ -1,0 +1,8 @@
+//! One bank's holds, with the production code of its agents and of the shards' tables, in virtual time.
+
+#![allow(clippy::unwrap_used)]
+
+mod counting;
+mod faults;
+mod model;
+mod support;

@@ -1,0 +1,425 @@
+//! A bank's agents, their disks, the shards, and a network with seeded delays.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use bulwark_holds::{
+    ClaimId, FileWrite, Funding, HoldError, HoldKeeper, Host, JobOutcome, NewClaim,
+};
+use bulwark_types::{
+    borrower_id::{IdSchemes, PositionQuery},
+    hold_table::{ClaimWrite, HoldPage, HoldSync, HoldTable},
+    ids::{JobId, ShardId},
+    keys::RootSecret,
+    time::Timestamp,
+};
+use bytes::Bytes;
+use rand::{CryptoRng, Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::{
+    task::{AbortHandle, JoinHandle, LocalSet, spawn_local},
+    time::{Instant, sleep},
+};
+
+pub const TIMEOUT_MS: u64 = 3000;
+pub const HOUR_MS: u64 = 3_600_000;
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Agent(u8),
+    Shard(u16),
+}
+
+#[derive(Clone, Default)]
+pub struct TestShard {
+    pub table: HoldTable,
+    pub recovery_id: u64,
+    pub is_down: bool,
+    pub jobs: BTreeMap<JobId, JobOutcome>,
+}
+
+#[derive(Default)]
+pub struct TestAgent {
+    pub file: Vec<u8>,
+    pub is_disk_full: bool,
+    keeper: Option<Rc<HoldKeeper>>,
+    tasks: Vec<AbortHandle>,
+}
+
+pub struct World {
+    pub rng: RefCell<ChaCha8Rng>,
+    pub secret: RefCell<Arc<RootSecret>>,
+    pub has_lost_secret: Cell<bool>,
+    pub schemes: RefCell<IdSchemes>,
+    pub shards: RefCell<Vec<TestShard>>,
+    pub agents: RefCell<Vec<TestAgent>>,
+    /// The pairs that cannot reach each other. An agent comes first.
+    pub cut_links: RefCell<BTreeSet<(Node, Node)>>,
+    pub booked_loans: RefCell<BTreeSet<String>>,
+    /// Whether some messages take most of a second.
+    pub has_long_delays: Cell<bool>,
+    /// What a starting agent knows.
+    first_shard_count: u16,
+    started_at: Instant,
+}
+
+/// Runs `test` in virtual time, once all agents have joined.
+pub fn run_world<T>(
+    seed: u64,
+    agent_count: u8,
+    shard_count: u16,
+    test: impl AsyncFnOnce(&Rc<World>) -> T,
+) -> T {
+    let runtime = (tokio::runtime::Builder::new_current_thread().enable_time())
+        .start_paused(true)
+        .build()
+        .unwrap();
+    LocalSet::new().block_on(&runtime, async {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let world = Rc::new(World {
+            secret: Arc::new(RootSecret::generate(&mut rng)).into(),
+            rng: rng.into(),
+            has_lost_secret: false.into(),
+            schemes: Default::default(),
+            shards: vec![TestShard::default(); shard_count.into()].into(),
+            agents: Vec::from_iter((0..agent_count).map(|_| TestAgent::default())).into(),
+            cut_links: Default::default(),
+            booked_loans: Default::default(),
+            has_long_delays: false.into(),
+            first_shard_count: shard_count,
+            started_at: Instant::now(),
+        });
+        (0..agent_count).for_each(|index| world.restart_agent(index));
+        sleep_ms(1000).await;
+        test(&world).await
+    })
+}
+
+pub async fn sleep_ms(duration_ms: u64) {
+    sleep(Duration::from_millis(duration_ms)).await
+}
+
+/// A claim whose job can be submitted.
+pub struct Submission {
+    pub claim_id: ClaimId,
+    pub job_id: JobId,
+    pub shard: u16,
+    pub deadline: Timestamp,
+    pub write: ClaimWrite,
+}
+
+/// The parts of a claim that a test chooses. Its amounts are `[cents, cents / 100, 0]`.
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub hold_id: &'a str,
+    pub borrower_ids: &'a [&'a str],
+    pub cents: u64,
+    pub shard: u16,
+    pub ttl_ms: u64,
+}
+
+pub fn build_request(hold_id: &str, cents: u64) -> Request<'_> {
+    Request {
+        hold_id,
+        borrower_ids: &["b-1"],
+        cents,
+        shard: 0,
+        ttl_ms: HOUR_MS,
+    }
+}
+
+impl World {
+    pub fn get_time(&self) -> Timestamp {
+        START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64)
+    }
+
+    pub fn draw_below(&self, end: usize) -> usize {
+        self.rng.borrow_mut().random_range(0..end)
+    }
+
+    pub async fn delay_message(&self) {
+        let is_long = self.has_long_delays.get() && self.draw_below(40) == 0;
+        sleep_ms(1 + self.draw_below(if is_long { 900 } else { 15 }) as u64).await
+    }
+
+    pub fn can_reach(&self, index: u8, node: Node) -> bool {
+        let is_running = match node {
+            Node::Agent(other) => self.agents.borrow()[usize::from(other)].keeper.is_some(),
+            Node::Shard(shard) => !self.shards.borrow()[usize::from(shard)].is_down,
+        };
+        let link = (Node::Agent(index).min(node), Node::Agent(index).max(node));
+        is_running && !self.cut_links.borrow().contains(&link)
+    }
+
+    pub fn set_shard_down(&self, shard: usize, is_down: bool) {
+        self.shards.borrow_mut()[shard].is_down = is_down;
+    }
+
+    pub fn find_process(self: &Rc<Self>, index: u8) -> Option<Process> {
+        Some(Process {
+            keeper: self.agents.borrow()[usize::from(index)].keeper.clone()?,
+            world: self.clone(),
+            index,
+        })
+    }
+
+    pub fn get_process(self: &Rc<Self>, index: u8) -> Process {
+        self.find_process(index).unwrap()
+    }
+
+    /// Runs `task` until the agent with `index` crashes.
+    pub fn spawn_task(&self, index: u8, task: impl Future<Output = ()> + 'static) {
+        let tasks = &mut self.agents.borrow_mut()[usize::from(index)].tasks;
+        tasks.retain(|task| !task.is_finished());
+        tasks.push(spawn_local(task).abort_handle());
+    }
+
+    pub fn crash_agent(&self, index: u8) {
+        let agent = &mut self.agents.borrow_mut()[usize::from(index)];
+        agent.keeper = None;
+        agent.tasks.drain(..).for_each(|task| task.abort());
+    }
+
+    pub fn restart_agent(self: &Rc<Self>, index: u8) {
+        self.crash_agent(index);
+        {
+            let agent = &mut self.agents.borrow_mut()[usize::from(index)];
+            let keeper = HoldKeeper::new(index, &self.secret.borrow(), &agent.file);
+            keeper.add_shards((0..self.first_shard_count).map(ShardId));
+            agent.keeper = Some(keeper.into());
+        }
+        let process = self.get_process(index);
+        self.spawn_task(
+            index,
+            async move { process.keeper.run_tasks(&process).await },
+        );
+    }
+
+    /// Restarts the agent with `index` from `file`.
+    pub fn replace_file(self: &Rc<Self>, index: u8, file: Vec<u8>) {
+        self.agents.borrow_mut()[usize::from(index)].file = file;
+        self.restart_agent(index);
+    }
+
+    /// Applies the ledger's rule to `submission`, and returns whether its job is admitted.
+    pub fn admit_job(&self, submission: &Submission) -> bool {
+        let shard = &mut self.shards.borrow_mut()[usize::from(submission.shard)];
+        let is_admitted = !shard.is_down
+            && self.get_time() < submission.deadline
+            && (shard.table).admits_claim(&submission.write, shard.recovery_id);
+        if is_admitted {
+            (shard.table).write_entry(&submission.write.entry, self.get_time());
+            shard.jobs.insert(submission.job_id, JobOutcome::Live);
+        }
+        is_admitted
+    }
+
+    pub fn end_job(&self, submission: &Submission, outcome: JobOutcome) {
+        let shard = &mut self.shards.borrow_mut()[usize::from(submission.shard)];
+        shard.jobs.insert(submission.job_id, outcome);
+    }
+}
+
+/// One run of an agent.
+#[derive(Clone)]
+pub struct Process {
+    pub keeper: Rc<HoldKeeper>,
+    pub world: Rc<World>,
+    pub index: u8,
+}
+
+impl Process {
+    pub async fn place_claim(&self, request: Request<'_>) -> Result<Submission, HoldError> {
+        let (job_id, time) = (JobId(self.create_rng().random()), self.world.get_time());
+        let deadline = time.add_ms(TIMEOUT_MS);
+        let claim = NewClaim {
+            hold_id: request.hold_id.into(),
+            borrower_ids: (request.borrower_ids.iter().map(|&id| id.into())).collect(),
+            amounts: [request.cents, request.cents / 100, 0],
+            job_id,
+            shard: ShardId(request.shard),
+            deadline,
+            expires_at: time.add_ms(request.ttl_ms),
+        };
+        let (claim_id, write) = self.keeper.place_claim(self, claim).await?;
+        Ok(Submission {
+            claim_id,
+            job_id,
+            shard: request.shard,
+            deadline,
+            write,
+        })
+    }
+
+    /// Runs a check of `request` to its `outcome`.
+    pub async fn run_check(&self, request: Request<'_>, outcome: JobOutcome) -> JobId {
+        let submission = self.place_claim(request).await.unwrap();
+        assert!(self.world.admit_job(&submission));
+        self.world.end_job(&submission, outcome);
+        let (shard, job_id) = (ShardId(request.shard), submission.job_id);
+        self.keeper.follow_job(self, shard, job_id, 0).await;
+        job_id
+    }
+
+    /// Returns the first amount of each hold in a vote, or `None` unless `shard` admits the vote.
+    pub async fn cast_vote(
+        &self,
+        shard: u16,
+        borrower_ids: &[&str],
+        own_job_id: Option<JobId>,
+    ) -> Option<Vec<u64>> {
+        let (world, schemes) = (&self.world, self.world.schemes.borrow().clone());
+        let ids = Vec::from_iter(
+            borrower_ids
+                .iter()
+                .map(|id| schemes.parse_request(id).unwrap()),
+        );
+        let rows = [PositionQuery {
+            applicants: &ids,
+            own_job_id,
+        }];
+        let history = (
+            ShardId(shard),
+            world.shards.borrow()[usize::from(shard)].recovery_id,
+        );
+        let claims = (self.keeper).find_held_claims(history, &rows, &schemes, world.get_time());
+        let claims = claims.await.ok()?;
+        let fundings = Vec::from_iter(claims.list_fundings());
+        let (is_booked, epoch) = (self.find_booked_loans(&fundings).await?, claims.epoch);
+        let amounts = claims.list_amounts(&is_booked).into_iter();
+        world.delay_message().await;
+        let shard = &world.shards.borrow()[usize::from(shard)];
+        (!shard.is_down && shard.table.register.admits_vote(self.index, epoch))
+            .then(|| amounts.map(|(_, amounts)| amounts[0]).collect())
+    }
+
+    /// Returns what a vote in `shard` adds to the balance of borrower `b-1`.
+    pub async fn count_cents(&self, shard: u16) -> Option<u64> {
+        Some(self.cast_vote(shard, &["b-1"], None).await?.iter().sum())
+    }
+
+    /// Delivers a request to `node` even if this agent crashes. A lost message takes the call's timeout.
+    async fn call_node<T: 'static>(
+        &self,
+        node: Node,
+        handle_request: impl FnOnce(Rc<World>) -> JoinHandle<Option<T>> + 'static,
+    ) -> Option<T> {
+        let (world, index) = (self.world.clone(), self.index);
+        let call = spawn_local(async move {
+            world.delay_message().await;
+            if world.can_reach(index, node) {
+                let response = handle_request(world.clone()).await.ok()?;
+                world.delay_message().await;
+                if world.can_reach(index, node) {
+                    return response;
+                }
+            }
+            let is_refused =
+                matches!(node, Node::Agent(other) if world.find_process(other).is_none());
+            sleep_ms(if is_refused { 0 } else { TIMEOUT_MS }).await;
+            None
+        });
+        call.await.unwrap()
+    }
+}
+
+impl Host for Process {
+    fn get_secret(&self) -> Arc<RootSecret> {
+        self.world.secret.borrow().clone()
+    }
+
+    fn has_lost_secret_of(&self, _: Timestamp) -> bool {
+        self.world.has_lost_secret.get()
+    }
+
+    fn create_rng(&self) -> impl CryptoRng {
+        ChaCha8Rng::from_rng(&mut *self.world.rng.borrow_mut())
+    }
+
+    fn get_ledger_time(&self, _: ShardId) -> Option<Timestamp> {
+        Some(self.world.get_time())
+    }
+
+    async fn sync_shard(&self, id: ShardId, request: HoldSync) -> Option<HoldPage> {
+        let apply_request = async move |world: Rc<World>| {
+            let indexes = 0..world.agents.borrow().len() as u8;
+            let is_late = |&index: &u8| {
+                world.find_process(index).is_none() || !world.can_reach(index, Node::Shard(id.0))
+            };
+            let late_agent_mask = indexes.filter(is_late).map(|index| 1 << index).sum();
+            let (shard, time) = (
+                &mut world.shards.borrow_mut()[usize::from(id.0)],
+                world.get_time(),
+            );
+            shard.table.remove_expired_entries(time);
+            shard.table.register.merge_register(&request.register);
+            (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time));
+            Some(HoldPage {
+                late_agent_mask,
+                ..shard.table.read_page(&request, shard.recovery_id, time)
+            })
+        };
+        let handle_request = move |world| spawn_local(async move { apply_request(world).await });
+        self.call_node(Node::Shard(id.0), handle_request).await
+    }
+
+    async fn fetch_outcome(&self, id: ShardId, job_id: JobId, _: u32) -> Option<JobOutcome> {
+        let handle_request = move |world: Rc<World>| {
+            let outcome = world.shards.borrow()[usize::from(id.0)]
+                .jobs
+                .get(&job_id)
+                .copied();
+            spawn_local(async move { Some(outcome.unwrap_or(JobOutcome::Unknown)) })
+        };
+        self.call_node(Node::Shard(id.0), handle_request).await
+    }
+
+    async fn call_sibling(&self, index: u8, message: Bytes) -> Option<()> {
+        let handle_request = move |world: Rc<World>| {
+            let keeper = world.get_process(index).keeper;
+            let task = spawn_local(async move { keeper.answer_sibling(&message).await });
+            (world.agents.borrow_mut()[usize::from(index)].tasks).push(task.abort_handle());
+            task
+        };
+        self.call_node(Node::Agent(index), handle_request).await
+    }
+
+    async fn find_booked_loans(&self, fundings: &[&Funding]) -> Option<Vec<bool>> {
+        let loans = self.world.booked_loans.borrow();
+        Some(Vec::from_iter(
+            fundings
+                .iter()
+                .map(|funding| loans.contains(&funding.loan_id)),
+        ))
+    }
+
+    async fn write_file(&self, write: FileWrite) -> io::Result<()> {
+        let get_agent = || {
+            std::cell::RefMut::map(self.world.agents.borrow_mut(), |agents| {
+                &mut agents[usize::from(self.index)]
+            })
+        };
+        let (is_replacement, content) = (write.is_replacement, write.encode_content());
+        let (head, tail) = content.split_at(self.world.draw_below(content.len()));
+        if !is_replacement {
+            get_agent().file.extend(head);
+        }
+        self.world.delay_message().await;
+        if get_agent().is_disk_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        match is_replacement {
+            true => get_agent().file = content.clone(),
+            false => get_agent().file.extend(tail),
+        }
+        sleep_ms(1).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! The one request by which a bank's agents write and read their table of holds.
+
+use bulwark_types::{
+    hold_table::{
+        ClaimWrite, HoldEntry, HoldPage, HoldRegister, HoldSync, MAX_HOLD_ENTRY_BYTES,
+        MAX_WRITTEN_ENTRY_COUNT,
+    },
+    ids::BankId,
+};
+use tokio::time::Instant;
+
+use super::{Ledger, RequestError, validation::check_count};
+use crate::command::Command;
+
+fn check_entry(entry: &HoldEntry) -> Result<(), RequestError> {
+    check_count("ciphertext", entry.ciphertext.len(), MAX_HOLD_ENTRY_BYTES)
+}
+
+impl Ledger {
+    /// Checks the `claim` of a new job of `bank` before any bank is asked. The log checks it again.
+    pub(super) fn check_claim(&self, bank: BankId, claim: &ClaimWrite) -> Result<(), RequestError> {
+        check_entry(&claim.entry)?;
+        (self.shared.core.lock().state.check_claim(bank, claim))
+            .map_err(|refusal| RequestError::Rejected(refusal.to_string()))
+    }
+
+    /// Applies the write of `request`, and then reads the table of `bank`, linearizably.
+    pub(super) async fn sync_holds(
+        &self,
+        bank: BankId,
+        request: HoldSync,
+    ) -> Result<HoldPage, RequestError> {
+        let history_count = request.register.histories.len();
+        check_count("histories", history_count, HoldRegister::MAX_HISTORY_COUNT)?;
+        check_count("entries", request.entries.len(), MAX_WRITTEN_ENTRY_COUNT)?;
+        request.entries.iter().try_for_each(check_entry)?;
+        if request.needs_current_time || !self.has_holds_of(bank, &request) {
+            let command = Command::WriteHolds {
+                bank,
+                register: request.register.clone().into(),
+                entries: request.entries.clone(),
+            };
+            self.propose_command(command).await?;
+        } else {
+            self.replica.wait_for_linearizable_read().await?;
+        }
+        let mut page = {
+            let state = &self.shared.core.lock().state;
+            (state.get_hold_table(bank)).read_page(
+                &request,
+                state.get_recovery_id(),
+                state.get_time(),
+            )
+        };
+        let (topology, now) = ((self.get_view)().topology, Instant::now());
+        let mut probes = self.lock_probes();
+        page.late_agent_mask = (topology.list_bank_agents(bank))
+            .map(|agent| u8::from(probes.get_status(agent, now).delay_ms > 0) << agent.index)
+            .sum();
+        Ok(page)
+    }
+
+    /// Returns whether the write of `request` would change nothing.
+    fn has_holds_of(&self, bank: BankId, request: &HoldSync) -> bool {
+        let state = &self.shared.core.lock().state;
+        let table = state.get_hold_table(bank);
+        table.register.includes_register(&request.register)
+            && (request.entries.iter()).all(|entry| table.supersedes_entry(entry, state.get_time()))
+    }
+}

@@ -1,0 +1,100 @@
+//! Each bank's table of holds. The tables are in memory and in each snapshot, so their size is limited.
+//!
+//! Invariant: a job with a claim is admitted only together with that claim.
+
+use std::sync::Arc;
+
+use bulwark_types::{
+    hold_table::{ClaimWrite, HoldEntry, HoldRegister, HoldTable},
+    ids::{AgentId, BankId},
+};
+
+use super::LedgerState;
+
+/// About 900,000 entries. This and the next limit are part of the stored format.
+const MAX_SHARD_BYTES: u64 = 256 << 20;
+/// A bank below this size is served even if the others have filled the shard.
+const RESERVED_BANK_BYTES: u64 = 2 << 20;
+/// Fundings and deletions have this multiple of both limits, since a loan is funded whatever the ledger says.
+const CHANGE_LIMIT_FACTOR: u64 = 2;
+
+/// Why a job is not admitted with its claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ClaimRefusal {
+    /// The submitter must read the register again.
+    #[error("an agent that may lack the hold has joined, or the shard has been recovered")]
+    Uncovered,
+    /// Holds must expire first.
+    #[error("the shard's holds have reached {MAX_SHARD_BYTES} bytes; use a shorter ttl_seconds")]
+    Full,
+}
+
+impl LedgerState {
+    /// Returns the table of `bank`.
+    pub fn get_hold_table(&self, bank: BankId) -> Arc<HoldTable> {
+        (self.banks.get(&bank)).map_or_else(Arc::default, |bank| bank.holds.clone())
+    }
+
+    /// Returns whether a vote of `agent` counts if it has read the bank's holds in `epoch`.
+    pub(super) fn admits_hold_epoch(&self, agent: AgentId, epoch: u64) -> bool {
+        (self.banks.get(&agent.bank))
+            .is_none_or(|bank| bank.holds.register.admits_vote(agent.index, epoch))
+    }
+
+    /// Returns the memory of all tables.
+    pub fn count_hold_bytes(&self) -> u64 {
+        self.banks.values().map(|bank| bank.holds.byte_count).sum()
+    }
+
+    fn has_hold_space(&self, bank: BankId, limit_factor: u64) -> bool {
+        self.get_hold_table(bank).byte_count < limit_factor * RESERVED_BANK_BYTES
+            || self.count_hold_bytes() < limit_factor * MAX_SHARD_BYTES
+    }
+
+    /// Checks that a job of `bank` can be admitted with `claim` now.
+    pub fn check_claim(&self, bank: BankId, claim: &ClaimWrite) -> Result<(), ClaimRefusal> {
+        if !(self.get_hold_table(bank)).admits_claim(claim, self.get_recovery_id()) {
+            return Err(ClaimRefusal::Uncovered);
+        }
+        self.has_hold_space(bank, 1)
+            .then_some(())
+            .ok_or(ClaimRefusal::Full)
+    }
+
+    /// A snapshot in progress shares the tables, so only those that change are copied.
+    fn get_mutable_table(&mut self, bank: BankId) -> &mut HoldTable {
+        Arc::make_mut(&mut self.banks.entry(bank).or_default().holds)
+    }
+
+    pub(super) fn store_claim(&mut self, bank: BankId, claim: &ClaimWrite) {
+        let time = self.time;
+        self.get_mutable_table(bank).write_entry(&claim.entry, time);
+    }
+
+    pub(super) fn write_holds(
+        &mut self,
+        bank: BankId,
+        register: &HoldRegister,
+        entries: &[HoldEntry],
+    ) {
+        let (time, has_space) = (self.time, self.has_hold_space(bank, CHANGE_LIMIT_FACTOR));
+        let table = self.get_mutable_table(bank);
+        let history_count = (table.register.histories.union(&register.histories)).count();
+        if history_count <= HoldRegister::MAX_HISTORY_COUNT {
+            table.register.merge_register(register);
+        }
+        for entry in entries {
+            if has_space || table.has_space_of(entry) {
+                table.write_entry(entry, time);
+            }
+        }
+    }
+
+    pub(super) fn expire_holds(&mut self) {
+        for bank in self.banks.values_mut() {
+            if bank.holds.find_expired_entry(self.time).is_some() {
+                Arc::make_mut(&mut bank.holds).remove_expired_entries(self.time);
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A claim is stored exactly if its job is admitted, and a fenced agent's vote counts in no row.
+
+use bulwark_ledger::{
+    command::{Command, RowRefusal},
+    state::{ClaimRefusal, LeaseRequest, LedgerState},
+};
+use bulwark_types::{
+    batch::RowSet,
+    hold_table::{ClaimWrite, HoldAgent, HoldEntry, HoldRegister, MAX_HOLD_ENTRY_BYTES},
+    ids::BankId,
+};
+
+use crate::support::{BANK, GROUPS, Scenario};
+
+fn write_agent(scenario: &mut Scenario, agent: HoldAgent) {
+    let mut register = Box::<HoldRegister>::default();
+    register.agents[0] = agent;
+    scenario.apply_command(Command::WriteHolds {
+        bank: BANK,
+        register,
+        entries: Vec::new(),
+    });
+}
+
+fn build_entry(scenario: &Scenario, number: u128, byte_count: usize) -> HoldEntry {
+    HoldEntry {
+        key: number.to_be_bytes(),
+        version: 0,
+        expires_at: scenario.log.now.add_ms(100_000),
+        ciphertext: vec![0; byte_count].into(),
+    }
+}
+
+fn build_claim(scenario: &Scenario, number: u128, epoch: u64) -> ClaimWrite {
+    ClaimWrite {
+        recovery_id: 0,
+        covered_epochs: [epoch; 8],
+        entry: build_entry(scenario, number, 160),
+    }
+}
+
+fn add_claim(request: &mut LeaseRequest, row_index: usize, claim: ClaimWrite) {
+    request.rows[row_index].new_job.as_mut().unwrap().claim = Some(claim.into());
+}
+
+#[test]
+fn claim_is_stored_with_its_job_unless_an_agent_has_joined_since() {
+    let mut scenario = Scenario::new();
+    let rows = scenario.build_rows(0..3, 3000);
+    let mut request = scenario.build_request(GROUPS[0], &rows);
+    add_claim(&mut request, 0, build_claim(&scenario, 0, 1));
+    add_claim(&mut request, 1, build_claim(&scenario, 1, 2));
+    let (command, epoch) = (scenario.assign_lease(request), 2);
+    write_agent(
+        &mut scenario,
+        HoldAgent {
+            epoch,
+            ..HoldAgent::default()
+        },
+    );
+    let refusal = Err(RowRefusal::Claim(ClaimRefusal::Uncovered));
+    assert_eq!(scenario.commit_lease(&command), [refusal, Ok(()), Ok(())]);
+
+    let state = &scenario.log.state;
+    let keys = Vec::from_iter(state.get_hold_table(BANK).numbers.keys().copied());
+    assert_eq!(keys, [1_u128.to_be_bytes()]);
+    assert!(LedgerState::decode(&state.encode()).unwrap() == *state);
+    scenario.append_tick(100_001);
+    assert_eq!(scenario.log.state.count_hold_bytes(), 0);
+}
+
+#[test]
+fn no_row_is_leased_with_the_vote_of_an_agent_that_the_log_has_fenced() {
+    let mut scenario = Scenario::new();
+    let rows = scenario.build_rows(0..2, 3000);
+    let mut request = scenario.build_request(GROUPS[0], &rows);
+    let mut later_input = request.inputs[0];
+    (
+        request.inputs[0].0.used_rows,
+        request.inputs[0].0.hold_epoch,
+    ) = (RowSet(0b01), 4);
+    (later_input.0.used_rows, later_input.0.hold_epoch) = (RowSet(0b10), 5);
+    request.inputs.push(later_input);
+    let (command, min_epoch) = (scenario.assign_lease(request), 5);
+    write_agent(
+        &mut scenario,
+        HoldAgent {
+            min_epoch,
+            ..HoldAgent::default()
+        },
+    );
+    let refusal = Err(RowRefusal::OutdatedBooks(vec![BANK]));
+    assert_eq!(scenario.commit_lease(&command), [refusal, Ok(())]);
+}
+
+#[test]
+fn full_shard_refuses_the_claims_of_a_large_bank_and_still_stores_its_changes() {
+    let mut scenario = Scenario::new();
+    let write_entries = |scenario: &mut Scenario, numbers: std::ops::Range<u128>| {
+        let entries = numbers.map(|number| build_entry(scenario, number, MAX_HOLD_ENTRY_BYTES));
+        let (register, entries) = (Box::default(), entries.collect());
+        scenario.apply_command(Command::WriteHolds {
+            bank: BANK,
+            register,
+            entries,
+        });
+    };
+    (0..64).for_each(|index| write_entries(&mut scenario, index * 1000..(index + 1) * 1000));
+    let (claim, state) = (build_claim(&scenario, u128::MAX, 0), &scenario.log.state);
+    assert_eq!(state.check_claim(BANK, &claim), Err(ClaimRefusal::Full));
+    assert_eq!(state.check_claim(BankId(BANK.0 + 1), &claim), Ok(()));
+    write_entries(&mut scenario, 64_000..64_001);
+    assert_eq!(
+        scenario.log.state.get_hold_table(BANK).entries.len(),
+        64_001
+    );
+}

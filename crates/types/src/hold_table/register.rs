@@ -1,0 +1,60 @@
+//! Which of a bank's agents have all of its holds. Every value only grows, so copies merge in any order.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_AGENT_COUNT, ids::ShardId};
+
+/// An epoch for each agent, by its index.
+pub type AgentEpochs = [u64; MAX_AGENT_COUNT as usize];
+
+/// A shard and one of its recovery IDs.
+pub type ShardHistory = (ShardId, u64);
+
+/// What the shards know of one agent.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldAgent {
+    /// The agent's newest join, or 0 before its first. A claim that does not cover it is refused.
+    pub epoch: u64,
+    /// The fence: a vote from a lower epoch is refused.
+    pub min_epoch: u64,
+    /// The agent's file has reached this sequence number, so one below it is an outdated copy.
+    pub sequence: u64,
+}
+
+/// One bank's register.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldRegister {
+    /// By the agent's index.
+    pub agents: [HoldAgent; MAX_AGENT_COUNT as usize],
+    /// Where any of the agents may vote or store a claim, and so where a fence or a join must be written.
+    pub histories: BTreeSet<ShardHistory>,
+}
+
+impl HoldRegister {
+    /// Most elements of `histories`.
+    pub const MAX_HISTORY_COUNT: usize = 4096;
+
+    /// Keeps the higher of each two values.
+    pub fn merge_register(&mut self, other: &Self) {
+        for (agent, other) in self.agents.iter_mut().zip(other.agents) {
+            agent.epoch = agent.epoch.max(other.epoch);
+            agent.min_epoch = agent.min_epoch.max(other.min_epoch);
+            agent.sequence = agent.sequence.max(other.sequence);
+        }
+        self.histories.extend(&other.histories);
+    }
+
+    /// Returns whether merging `other` would change nothing.
+    pub fn includes_register(&self, other: &Self) -> bool {
+        let mut merged = self.clone();
+        merged.merge_register(other);
+        merged == *self
+    }
+
+    /// Returns whether a vote of the agent with `agent_index` counts, if it has read its holds in `epoch`.
+    pub fn admits_vote(&self, agent_index: u8, epoch: u64) -> bool {
+        (self.agents.get(usize::from(agent_index))).is_some_and(|agent| epoch >= agent.min_epoch)
+    }
+}

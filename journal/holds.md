@@ -1,0 +1,60 @@
+# Holds
+
+**Problem.** Tried as a lender would, all 60 banks approved one borrower within 1.2 s, for $2.4 million on $6,000 a month. No book had any of those loans yet. The fix is an old one: each side writes
+before it reads. The submitter adds its application to its own position before any bank is asked, so the later of two racing checks sees the earlier. The difficulty is that "its own position"
+is served by any of up to eight agents, to any shard, while agents crash, pause and lose disks, and that a verdict is secret from the ledger.
+
+## The first design, on paper
+
+It put holds into the agent's journal and its exchange between siblings, stored them in a shard only while the bank had no second disk, and extended the budget's compare-and-swap register with one epoch and a mask.
+It needed a second version of six stored types. It had one known gap: a sole agent that restarts had to read every shard, so a shard's outage took that bank out of every check. Working it through showed more:
+
+| Part | Problem |
+|---|---|
+| Holds in the journal's index on disk | A lookup that hits is slower than one that misses, so a vote's delay would show who has a hold. |
+| A shard write for each change of state | A release right after a job's result tells the replicas its verdict. |
+| Shard copies only without a sibling | Two kinds of catch-up, with cursors for both, and a bank that goes from one to the other |
+| One epoch for the bank | Each fence would refuse every agent's claims and votes in flight. |
+| Shards that are added or recovered | They start without the fence, so a fenced agent could vote there. |
+
+## What is built
+
+**The shards always have every admitted claim, and an agent's file is a cache that it may trust.** That removes the exchange of logs between siblings: a sibling gets a plain "store this" call, and
+whatever it misses, it reads from the shards when it joins. The journal is untouched. The argument is at the top of `crates/holds/src/membership.rs`.
+
+| Decision | Why |
+|---|---|
+| Two numbers for each agent, `epoch` and `min_epoch`, which only grow | Writes commute, so there is no compare-and-swap and no retry, and any agent can carry a register to a shard that missed a write. A fence refuses no claim in flight. |
+| The claim travels in the submission, and commits with the admission | No round trip. The table is then also the proof that a submission was never admitted, whatever the retention of jobs. |
+| The log checks each vote's epoch | The leader's view can be 20 ms old. It checks too, so that it asks a sibling at once. |
+| A restart with the same file needs no join | That closes the gap. An agent publishes its file's sequence number to every shard, at once if it has not within a second, so any one shard recognizes an older copy. |
+| A decline is never written to a shard | An agent that lacks it reads the job. It does so before its first vote, or a lone retry could be declined for a rival's declined claim. |
+| A change is a self-contained entry under another key, in every shard, and expires at midnight | Only approved claims are funded, so a link to the claim would reveal a verdict. One shard suffices for the answer, so an outage stops no funding. |
+| A claim has a random ID beside its job's | Two agents can derive one job ID in the same millisecond. A refusal of one must not release the other's claim. |
+| A fence starts with a read of all shards | A fence in only some shards stops the sibling until the last shard returns, and gains nothing. |
+| A fenced agent joins only if it reaches each sibling that runs | Otherwise two partitioned agents fence each other for every hold. |
+| The register lists the shards | A fence and the first use of an added shard then meet in one shard's log. |
+
+## Options rejected
+
+| Option | Why |
+|---|---|
+| A Bloom filter of held borrowers, as the budget's fence has | The refusal would reveal the hold |
+| The budget's fence | It lets a detached agent go on within its share, and a hold cannot be divided |
+| Reading the shards for each vote | Every shard in every check, and no vote during any outage |
+| Committing the claim before the collection | Two more round trips for each check with a hold |
+| Leases for agents | A pause or a clock step would give a wrong answer |
+| A mark "this bank has holds", so that other banks need no join | It must be in every shard first, so a bank's first hold would fail during a shard's outage. The price is that an agent with an empty disk waits for every shard. |
+| Tables on the replicas' disks, like terminal jobs | A second store with its own transfer, repair and backup. Memory bounds a shard to about 900,000 entries. |
+| Last writer wins | A late deletion would erase a funding. States are ordered instead, and a funding is above a deletion. |
+
+## Wrong guesses
+
+- One number for each agent, odd while fenced, and "a shard that has fenced an agent need not check that a claim covers it". A fence in only that shard would let the agent vote elsewhere without the claim.
+- A counter of the file's writes as its sequence number. An older copy that stores a few claims before any shard answers, and restarts, would pass. It now rises only while the agent is known to have every claim.
+- Checking the epoch in the request instead of the vote. That is sound for races, but only if the leader's view is current.
+
+## Tests
+
+`crates/holds/tests/holds/model.rs` runs the production agents and tables in virtual time: one to three agents, one to four shards, crashes during writes, lost and full disks, partitions and delayed messages.
+It checks every admitted vote against every claim. `crates/bulwark/tests/cluster/holds.rs` has the life cycle, races and outages on real processes.
