@@ -11,10 +11,13 @@ use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, GroupId, JobId, NodeId},
-    job::Job,
 };
 
-use crate::{world::World, world::ledger_client::LedgerClient, world::workload::TestJob};
+use crate::{
+    world::World,
+    world::ledger_client::LedgerClient,
+    world::workload::{Submission, TestJob},
+};
 
 pub const REQUEST_TIMEOUT_MS: u64 = 1000;
 
@@ -24,29 +27,33 @@ pub struct Agent {
     pub client: LedgerClient,
 }
 
-pub fn check_acknowledgement(world: &World, job: &Job, record: &JobRecord) {
-    let job_id = job.header.job_id;
+pub fn check_acknowledgement(world: &World, submission: &Submission, record: &JobRecord) {
+    let job_id = submission.get_header().job_id;
     assert!(
         is_on_majority(&world.disks, &job_id.0),
         "P1: job {job_id} was acknowledged before a majority had it on disk"
     );
     let is_live = matches!(record.state, JobState::Queued | JobState::Leased);
-    let mut inputs = job.contributions.iter().chain([&job.application]);
+    let has_durable_inputs = || match submission {
+        Submission::Job(job) => (job.contributions.iter().chain([&job.application]))
+            .all(|input| is_on_majority(&world.input_disks, &input.0)),
+        Submission::Check(check) => is_on_majority(&world.disks, &check.request.0),
+    };
     assert!(
-        !is_live || inputs.all(|input| is_on_majority(&world.input_disks, &input.0)),
-        "P1: job {job_id} was acknowledged before a majority had its inputs on disk"
+        !is_live || has_durable_inputs(),
+        "P1: job {job_id} was acknowledged before a majority had its inputs or its request on disk"
     );
 }
 
 impl Agent {
     pub fn new(world: &Arc<World>, index: u8) -> Self {
-        let bank = BankId(index.into());
+        let bank = world.get_submitter(index);
         Self {
             bank,
             client: LedgerClient {
                 world: world.clone(),
                 node: NodeId::Agent(bank.into()),
-                process: world.count_servers() + index,
+                process: world.count_servers() + bank.0 as u8,
                 holders: HolderSelector::new(index.into()).into(),
                 records: RecordStore::new(world.first_record.clone()),
             },
@@ -89,8 +96,11 @@ impl Agent {
     /// Like [`Self::run_job`], for a job whose deadline is `timeout_ms` from now.
     pub async fn run_test_job(self, test_job: TestJob, timeout_ms: u64, must_finish: bool) -> bool {
         let world = self.client.world.clone();
-        let (job, job_id) = (test_job.job.clone(), test_job.job.header.job_id);
-        tracing::debug!(%job_id, timeout_ms, must_finish, candidates = ?job.header.candidates, defect = ?test_job.defect, "submitting");
+        let (job, job_id) = (
+            test_job.submission.clone(),
+            test_job.submission.get_header().job_id,
+        );
+        tracing::debug!(%job_id, timeout_ms, must_finish, candidates = ?job.get_header().candidates, defect = ?test_job.defect, "submitting");
         world.jobs.lock().add_job(test_job, must_finish);
         let audit = self.audit_job(job_id, timeout_ms);
         let reads = async {
@@ -118,16 +128,23 @@ impl Agent {
     /// Submits a job exactly once, and returns whether it was acknowledged.
     pub async fn submit_once(&self, test_job: TestJob) -> bool {
         let job = self.track_job(test_job, false);
-        let timeout_ms = (job.header.deadline).get_ms_since(self.client.world.get_true_time());
+        let timeout_ms =
+            (job.get_header().deadline).get_ms_since(self.client.world.get_true_time());
         self.submit_job(&job, timeout_ms).await == Some(true)
     }
 
     /// Passes the job to the checker, and audits it at its deadline.
-    pub fn track_job(&self, test_job: TestJob, must_finish: bool) -> Arc<Job> {
-        let (world, job, agent) = (&self.client.world, test_job.job.clone(), self.clone());
+    pub fn track_job(&self, test_job: TestJob, must_finish: bool) -> Submission {
+        let (world, job, agent) = (
+            &self.client.world,
+            test_job.submission.clone(),
+            self.clone(),
+        );
         let (job_id, timeout_ms) = (
-            job.header.job_id,
-            job.header.deadline.get_ms_since(world.get_true_time()),
+            job.get_header().job_id,
+            job.get_header()
+                .deadline
+                .get_ms_since(world.get_true_time()),
         );
         world.jobs.lock().add_job(test_job, must_finish);
         (world.scheduler).spawn_task(
@@ -147,10 +164,15 @@ impl Agent {
         self.read_job(job_id).await;
     }
 
-    /// Submits `job` like an agent that dies after it has sent two copies, which must not save the job.
+    /// Submits like an agent that dies during the collection, or after two copies, which must not save the job.
     /// Returns whether the submission may still take effect.
-    async fn interrupt_submission(&self, job: &Arc<Job>) -> bool {
+    async fn interrupt_submission(&self, submission: &Submission) -> bool {
         let (client, world) = (&self.client, &self.client.world);
+        let Submission::Job(job) = submission else {
+            let timeout = Duration::from_millis(world.random.draw_in(0..=20));
+            return (tokio::time::timeout(timeout, self.submit_job(submission, 0)).await)
+                != Ok(Some(false));
+        };
         let copy = LedgerRequest::StoreInputs(job.clone());
         let first_replica = world.random.draw_in(0..=REPLICA_COUNT as u64 - 2) as u8;
         let copies = [0, 1].map(|offset| client.call_replica(first_replica + offset, &copy));
@@ -159,19 +181,19 @@ impl Agent {
         let request = LedgerRequest::Bank(Default::default(), build_submit_request(job));
         let (response, had_unknown_outcome) = client.request(request, REQUEST_TIMEOUT_MS).await;
         if let Some(LedgerResponse::Bank(BankResponse::Job(record))) = response {
-            check_acknowledgement(world, job, &record);
+            check_acknowledgement(world, submission, &record);
         }
         had_unknown_outcome
     }
 
     /// Returns whether the job was saved, or `None` if that is unknown.
-    pub async fn submit_job(&self, job: &Arc<Job>, timeout_ms: u64) -> Option<bool> {
-        let (world, job_id) = (&self.client.world, job.header.job_id);
+    pub async fn submit_job(&self, job: &Submission, timeout_ms: u64) -> Option<bool> {
+        let (world, job_id) = (&self.client.world, job.get_header().job_id);
         let start = world
             .jobs
             .lock()
             .start_request(job_id, world.get_true_time());
-        match (self.client).submit_job(job, 0, timeout_ms).await {
+        match (self.client).send_submission(job, 0, timeout_ms).await {
             (Some(LedgerResponse::Bank(BankResponse::Job(record))), _) => {
                 check_acknowledgement(world, job, &record);
                 world.jobs.lock().observe_response(start, Some(&record));
@@ -179,11 +201,14 @@ impl Agent {
             }
             (
                 Some(LedgerResponse::Bank(
-                    BankResponse::Overloaded { .. } | BankResponse::Backlogged,
+                    response @ (BankResponse::Overloaded { .. }
+                    | BankResponse::Backlogged
+                    | BankResponse::ContributorFailed(..)
+                    | BankResponse::Unavailable(_)),
                 )),
                 had_unknown_outcome,
             ) => {
-                tracing::debug!(%job_id, "refused");
+                tracing::debug!(%job_id, ?response, "refused");
                 world.jobs.lock().observe_response(start, None);
                 (!had_unknown_outcome).then_some(false)
             }

@@ -13,7 +13,10 @@ use bulwark_types::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::{world::World, world::ledger_client::LedgerClient};
+use crate::{
+    world::ledger_client::LedgerClient,
+    world::{SubmissionPath, World, workload::Submission},
+};
 
 const CORRUPTION_PROBABILITY: f64 = 0.2;
 const JOB_COUNT: usize = 40;
@@ -32,11 +35,11 @@ impl World {
 ///
 /// # Panics
 /// If a worker or a replica does.
-pub fn fuzz_seed(seed: u64) -> u64 {
+pub fn fuzz_seed(seed: u64, path: SubmissionPath) -> u64 {
     run_in_virtual_time(async {
         let world = Arc::new(World {
             is_fuzzing: true,
-            ..World::new(seed)
+            ..World::new(seed, path)
         });
         world.run_scenario(seed, send_requests(world.clone())).await;
         world.conditions.lock().corrupted_count
@@ -53,12 +56,15 @@ async fn send_requests(world: Arc<World>) {
         holders: bulwark_transport::HolderSelector::new(0).into(),
     };
     for _ in 0..JOB_COUNT {
-        let job = world.draw_job(bank, 3000, None).job;
-        let job_id = job.header.job_id;
-        client.submit_job(&job, 0, 100).await;
+        let submission = world.draw_job(bank, 3000, None).submission;
+        let job_id = submission.get_header().job_id;
+        client.send_submission(&submission, 0, 100).await;
         for request in [
             BankRequest::Heartbeat(Default::default()),
-            bulwark_ledger::testing::build_submit_request(&job),
+            match submission {
+                Submission::Job(job) => bulwark_ledger::testing::build_submit_request(&job),
+                Submission::Check(check) => BankRequest::SubmitCheck(check),
+            },
             BankRequest::FindSubmission {
                 submission_id: job_id,
                 route_revision: 0,

@@ -17,7 +17,7 @@ use crate::{
     slow_scenario::{add_timing, select_workers, set_impairments, start_ready_agents},
     world::network::LinkFault,
     world::performance::Impairment,
-    world::{AGENT_COUNT, FIRST_WORKER_INDEX, World},
+    world::{FIRST_WORKER_INDEX, SubmissionPath, World},
 };
 
 const BANK_COUNT: u16 = 60;
@@ -51,9 +51,9 @@ pub struct FailoverReport {
 ///
 /// # Panics
 /// If a promise is violated.
-pub fn run_failover_seed(seed: u64, group_count: u16) -> FailoverReport {
+pub fn run_failover_seed(seed: u64, path: SubmissionPath, group_count: u16) -> FailoverReport {
     run_in_virtual_time(async {
-        let mut world = World::with_size(seed, ShardId(0), Some((BANK_COUNT, group_count)));
+        let mut world = World::with_size(seed, path, ShardId(0), Some((BANK_COUNT, group_count)));
         world.contributor_counts = BANK_COUNT.into()..=BANK_COUNT.into();
         let world = Arc::new(add_timing(world, ROUND_TRIP_MS, LOSS));
         (world.run_scenario(seed, run_phases(world.clone()))).await
@@ -106,7 +106,7 @@ async fn cut_off_leaders(world: &World) -> [u64; REPLICA_COUNT] {
     tracing::info!(?processes, "fault");
     let mut conditions = world.conditions.lock();
     for process in processes {
-        for other in 0..world.count_servers() + AGENT_COUNT {
+        for other in 0..world.count_hosts() {
             let fault = (
                 LinkFault::Hold,
                 Timestamp(world.get_true_time().0 + 3_600_000),
@@ -125,7 +125,7 @@ async fn measure_job(world: &World, agent: &Agent, delay: Duration) -> Option<u6
     let mut candidates = groups.choose_multiple(&mut *world.random.lock_rng(), 2);
     candidates.rotate_left(world.random.draw_in(0..=1) as usize);
     let job = world.draw_job(agent.bank, DEFAULT_TIMEOUT_MS, Some(candidates));
-    let (job_id, started_at) = (job.job.header.job_id, world.get_true_time());
+    let (job_id, started_at) = (job.submission.get_header().job_id, world.get_true_time());
     agent.submit_once(job).await.then_some(())?;
     loop {
         let request = BankRequest::GetJob {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
 use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, REPLICA_COUNT, ids::GroupId};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
 use crate::{
@@ -152,7 +152,35 @@ impl FaultInjector {
             )
             .await;
         };
-        join_all((0..random.draw_in(3..=30)).map(inject_later)).await;
+        let faults = join_all((0..random.draw_in(3..=30)).map(inject_later));
+        join(faults, self.inject_agent_faults(duration_ms)).await;
+    }
+
+    /// In half of the runs with batches, starts faults of the submitters' and the usual contributors' agents.
+    async fn inject_agent_faults(&self, duration_ms: u64) {
+        let (world, random) = (&self.world, &self.world.random);
+        if world.agents.is_empty() || random.draw_bool(0.5) {
+            return;
+        }
+        let is_involved = |&process: &ProcessIndex| {
+            let bank = world.get_agent(process).id.bank;
+            u64::from(bank.0) < *world.contributor_counts.end()
+                || (0..AGENT_COUNT).any(|index| world.get_submitter(index) == bank)
+        };
+        let targets =
+            Vec::from_iter((world.count_servers()..world.count_processes()).filter(is_involved));
+        let inject_later = async |_| {
+            sleep_ms(random.draw_in(0..=duration_ms)).await;
+            let action = random.pick_from(&[
+                Action::Pause,
+                Action::Crash,
+                Action::Isolate,
+                Action::CutLinks,
+            ]);
+            self.inject_fault(action, random.pick_from(&targets), self.draw_duration_ms())
+                .await
+        };
+        join_all((0..random.draw_in(1..=10)).map(inject_later)).await;
     }
 
     /// Ends the faults of an injection that has been cancelled. Those of links end by themselves.
@@ -162,7 +190,7 @@ impl FaultInjector {
         for disk in world.disks.iter().chain(&world.input_disks) {
             disk.state.lock().max_latency_ms = DISK_LATENCY_MS;
         }
-        for process in 0..world.count_servers() {
+        for process in 0..world.count_processes() {
             world.scheduler.set_paused(process, false);
             // A process may be about to exit after a SIGTERM.
             if self.busy_processes.lock().contains(&process) {
@@ -222,8 +250,7 @@ impl FaultInjector {
                 .link_faults
                 .insert(link, (fault, world.get_true_time().add_ms(duration_ms)))
         };
-        let links = (0..world.count_servers() + AGENT_COUNT)
-            .flat_map(|other| [(target, other), (other, target)]);
+        let links = (0..world.count_hosts()).flat_map(|other| [(target, other), (other, target)]);
         match action {
             Action::Isolate => {
                 let fault = random.pick_from(&[LinkFault::Drop, LinkFault::Hold]);

@@ -1,12 +1,14 @@
 //! A seeded, deterministic simulation of one shard, or of three. `docs/testing.md` describes its use.
 //!
 //! The five ledger replicas (Raft, storage, admission, request handling) and the workers (triple
-//! generation, evaluation, FROST) are the production code. The network, disks, clocks and agents
-//! are models. A violated promise is a panic whose message starts with the promise's number.
+//! generation, evaluation, FROST) are the production code. With batches, so are the agents' contributors,
+//! submitters and budgets. The network, disks, clocks and loan desks are models.
+//! A violated promise is a panic whose message starts with the promise's number.
 
 mod agents;
 mod cluster_scenario;
 mod corruption;
+mod durability_scenario;
 mod failover_scenario;
 mod faults;
 mod outage_scenario;
@@ -18,6 +20,7 @@ mod world;
 
 pub use cluster_scenario::{Changes, run_cluster_seed};
 pub use corruption::fuzz_seed;
+pub use durability_scenario::run_durability_seed;
 pub use failover_scenario::{FailoverReport, run_failover_seed};
 pub use outage_scenario::run_outage_seed;
 pub use overload_scenario::{
@@ -26,4 +29,4 @@ pub use overload_scenario::{
 pub use scenario::run_seed;
 pub use slow_scenario::{SlowConditions, Target, run_slow_seed};
 pub use summary::Summary;
-pub use world::performance::Impairment;
+pub use world::{SubmissionPath, performance::Impairment};

@@ -7,14 +7,15 @@ use std::{
 };
 
 use bulwark_simulator::{
-    Changes, OverloadConditions, SlowConditions, Summary, fuzz_seed, run_cluster_seed,
-    run_failover_seed, run_overload_seed, run_seed, run_slow_seed,
+    Changes, OverloadConditions, SlowConditions, SubmissionPath, Summary, fuzz_seed,
+    run_cluster_seed, run_durability_seed, run_failover_seed, run_outage_seed, run_overload_seed,
+    run_seed, run_slow_seed,
 };
 use clap::Parser;
 use parking_lot::Mutex;
 
 /// Runs seeds of the deterministic simulator. Set RUST_LOG=debug to log a run.
-#[derive(Parser)]
+#[derive(Parser, Clone, Copy)]
 struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
@@ -28,23 +29,32 @@ struct Arguments {
     /// Continue after a seed fails.
     #[arg(long)]
     keep_going: bool,
-    /// Deliver corrupted messages and look for panics, instead of checking promises under faults.
+    /// Submit through batches.
     #[arg(long)]
+    batches: bool,
+    /// Deliver corrupted messages and look for panics, instead of checking promises under faults.
+    #[arg(long, group = "scenario")]
     fuzz: bool,
+    /// Check consortium-wide jobs while one bank is down.
+    #[arg(long, group = "scenario")]
+    outages: bool,
+    /// Check that saved jobs survive the loss of a group, of two replicas, or a restart of everything.
+    #[arg(long, group = "scenario", requires = "batches")]
+    durability: bool,
     /// Check P8 with slow links and slow members, instead of the promises under faults.
-    #[arg(long, conflicts_with = "fuzz")]
+    #[arg(long, group = "scenario")]
     slow: bool,
     /// Check P8 at two and four times the capacity, instead of the promises under faults.
-    #[arg(long, conflicts_with_all = ["fuzz", "slow"])]
+    #[arg(long, group = "scenario")]
     overload: bool,
     /// Add two shards under load and faults, and check that no idempotency key gets a second job.
-    #[arg(long, conflicts_with_all = ["fuzz", "slow", "overload"])]
+    #[arg(long, group = "scenario")]
     growth: bool,
     /// Mix recoveries, slot moves, membership changes, policy rollouts and outdated records in three shards.
-    #[arg(long, conflicts_with_all = ["fuzz", "slow", "overload", "growth"])]
+    #[arg(long, group = "scenario")]
     mixed: bool,
     /// Print the latencies of a shard of this many groups that loses its leader and coordinators at the peak.
-    #[arg(long, value_name = "GROUPS", value_parser = clap::value_parser!(u16).range(2..=20), conflicts_with_all = ["fuzz", "slow", "overload", "growth", "mixed"])]
+    #[arg(long, value_name = "GROUPS", value_parser = clap::value_parser!(u16).range(2..=20), group = "scenario")]
     failover: Option<u16>,
 }
 
@@ -53,6 +63,39 @@ struct Totals {
     summary: Summary,
     passed_count: u64,
     failed_count: u64,
+}
+
+fn run_scenario(arguments: Arguments, seed: u64) -> Summary {
+    let path = if arguments.batches {
+        SubmissionPath::Batches
+    } else {
+        SubmissionPath::Jobs
+    };
+    match arguments {
+        Arguments { fuzz: true, .. } => Summary {
+            message_count: fuzz_seed(seed, path),
+            ..Summary::default()
+        },
+        Arguments { outages: true, .. } => run_outage_seed(seed, path),
+        Arguments {
+            durability: true, ..
+        } => run_durability_seed(seed),
+        Arguments { slow: true, .. } => run_slow_seed(seed, path, SlowConditions::select(seed)),
+        Arguments { overload: true, .. } => {
+            run_overload_seed(seed, path, OverloadConditions::select(seed))
+        }
+        Arguments { growth: true, .. } => run_cluster_seed(seed, path, Changes::Growth),
+        Arguments { mixed: true, .. } => run_cluster_seed(seed, path, Changes::Mixed),
+        Arguments {
+            failover: Some(group_count),
+            ..
+        } => {
+            let report = run_failover_seed(seed, path, group_count);
+            println!("seed {seed}: {report:?}");
+            report.summary
+        }
+        _ => run_seed(seed, path),
+    }
 }
 
 fn main() -> ExitCode {
@@ -71,26 +114,7 @@ fn main() -> ExitCode {
             // The panic message names the thread, and so the seed.
             let thread = std::thread::Builder::new()
                 .name(format!("seed {seed}"))
-                .spawn(move || match arguments.fuzz {
-                    true => Summary {
-                        message_count: fuzz_seed(seed),
-                        ..Summary::default()
-                    },
-                    false if arguments.slow => run_slow_seed(seed, SlowConditions::select(seed)),
-                    false if arguments.overload => {
-                        run_overload_seed(seed, OverloadConditions::select(seed))
-                    }
-                    false if arguments.growth => run_cluster_seed(seed, Changes::Growth),
-                    false if arguments.mixed => run_cluster_seed(seed, Changes::Mixed),
-                    false => arguments.failover.map_or_else(
-                        || run_seed(seed),
-                        |group_count| {
-                            let report = run_failover_seed(seed, group_count);
-                            println!("seed {seed}: {report:?}");
-                            report.summary
-                        },
-                    ),
-                });
+                .spawn(move || run_scenario(arguments, seed));
             let result = thread.expect("a thread can be started").join();
             let mut totals = totals.lock();
             match result {

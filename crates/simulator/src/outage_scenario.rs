@@ -13,8 +13,8 @@ use crate::{
     agents::Agent,
     faults::FaultInjector,
     scenario::{DEFAULT_TIMEOUT_MS, check_final_state, start_agents},
-    world::World,
-    world::workload::ConsortiumCheck,
+    world::workload::CheckTerms,
+    world::{SubmissionPath, World},
 };
 
 const SILENT_BANK: BankId = BankId(8);
@@ -26,9 +26,9 @@ const JOB_COUNT: u64 = 20;
 ///
 /// # Panics
 /// If a promise is violated.
-pub fn run_outage_seed(seed: u64) -> Summary {
+pub fn run_outage_seed(seed: u64, path: SubmissionPath) -> Summary {
     run_in_virtual_time(async {
-        let world = Arc::new(World::new(seed));
+        let world = Arc::new(World::new(seed, path));
         world.run_scenario(seed, run_phases(world.clone())).await
     })
 }
@@ -42,6 +42,12 @@ async fn run_phases(world: Arc<World>) -> Summary {
             live_agent.request(heartbeat).await;
         }
     });
+    let find_agent = |bank: BankId| {
+        (world.path == SubmissionPath::Batches).then(|| world.get_agent_index(bank.into()))
+    };
+    // The live bank at first only sends those heartbeats.
+    ([SILENT_BANK, LIVE_BANK].into_iter().filter_map(find_agent))
+        .for_each(|process| world.crash_process(process));
     let injector = FaultInjector::new(world.clone());
     let is_recovered = || (0..world.count_servers()).all(|process| injector.is_recovered(process));
     world.wait_until("the cluster boots", is_recovered).await;
@@ -50,7 +56,7 @@ async fn run_phases(world: Arc<World>) -> Summary {
 
     let run_job = async |agent: &Agent, missing_bank| {
         let submission_id = JobId(world.random.lock_rng().random());
-        let job = world.draw_consortium_job(&ConsortiumCheck {
+        let job = world.draw_consortium_job(&CheckTerms {
             submission_id,
             submitter: agent.bank,
             timeout_ms: DEFAULT_TIMEOUT_MS,
@@ -64,13 +70,17 @@ async fn run_phases(world: Arc<World>) -> Summary {
         !run_job(&agents[0], Some(LIVE_BANK)).await,
         "P11: a job was admitted without {LIVE_BANK}, which answers"
     );
+    if let Some(process) = find_agent(LIVE_BANK) {
+        world.start_process(process);
+    }
     assert!(
         run_job(&agents[0], Some(SILENT_BANK)).await,
         "liveness: a job without the silent {SILENT_BANK} was refused"
     );
     let submit_later = async |index| {
         sleep_ms(index * FAULT_PHASE_MS / JOB_COUNT).await;
-        let missing_bank = world.random.draw_bool(0.7).then_some(SILENT_BANK);
+        let missing_bank = (world.random.draw_bool(0.7) || world.path == SubmissionPath::Batches)
+            .then_some(SILENT_BANK);
         run_job(&agents[index as usize % agents.len()], missing_bank).await
     };
     let jobs = join_all((0..JOB_COUNT).map(submit_later));

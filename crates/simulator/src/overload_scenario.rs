@@ -1,4 +1,4 @@
-//! P8 under overload: three banks spend the production credits against real replicas and workers.
+//! P8 under overload: three banks meet the production admission control of real replicas and workers.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,7 +21,7 @@ use crate::{
     scenario::{DEFAULT_TIMEOUT_MS, check_final_state},
     slow_scenario::{add_timing, select_workers, set_impairments, start_ready_agents},
     world::performance::Impairment,
-    world::{FIRST_WORKER_INDEX, World},
+    world::{FIRST_WORKER_INDEX, SubmissionPath, World},
 };
 
 const ROUND_TRIP_MS: u64 = 10;
@@ -89,13 +89,17 @@ impl OverloadConditions {
 /// # Panics
 /// If a promise is violated, a job expires, the goodput is below 90% of the capacity, or
 /// the bank within its fair share is refused.
-pub fn run_overload_seed(seed: u64, conditions: OverloadConditions) -> Summary {
+pub fn run_overload_seed(
+    seed: u64,
+    path: SubmissionPath,
+    conditions: OverloadConditions,
+) -> Summary {
     let capacity = run_in_virtual_time(async {
-        let world = Arc::new(create_world(seed));
+        let world = Arc::new(create_world(seed, path));
         (world.run_scenario(seed, measure_capacity(world.clone(), conditions.bottleneck))).await
     });
     run_in_virtual_time(async {
-        let world = Arc::new(create_world(seed));
+        let world = Arc::new(create_world(seed, path));
         (world.run_scenario(seed, run_overload(world.clone(), conditions, capacity))).await
     })
 }
@@ -104,7 +108,12 @@ pub fn run_overload_seed(seed: u64, conditions: OverloadConditions) -> Summary {
 ///
 /// # Panics
 /// If a member is found slow.
-pub fn run_uniform_overload_seed(seed: u64, impairment: Impairment, jobs_per_second: f64) {
+pub fn run_uniform_overload_seed(
+    seed: u64,
+    path: SubmissionPath,
+    impairment: Impairment,
+    jobs_per_second: f64,
+) {
     let run_load = move |world: Arc<World>| async move {
         let agent = start_ready_agents(&world).await.remove(0);
         set_impairments(&world, &select_workers(&world, |_| true), Some(impairment));
@@ -121,13 +130,13 @@ pub fn run_uniform_overload_seed(seed: u64, impairment: Impairment, jobs_per_sec
         }
     };
     run_in_virtual_time(async {
-        let world = Arc::new(create_world(seed));
+        let world = Arc::new(create_world(seed, path));
         world.run_scenario(seed, run_load(world.clone())).await
     })
 }
 
-fn create_world(seed: u64) -> World {
-    let mut world = add_timing(World::new(seed), ROUND_TRIP_MS, 0.0);
+fn create_world(seed: u64, path: SubmissionPath) -> World {
+    let mut world = add_timing(World::new(seed, path), ROUND_TRIP_MS, 0.0);
     if let Some(config) = &mut world.worker_config {
         config.pool_block_count = POOL_JOB_COUNT * world.policy.count_blocks();
     }
@@ -183,7 +192,7 @@ async fn measure_capacity(world: Arc<World>, bottleneck: Bottleneck) -> f64 {
         world.scheduler.spawn_task(None, async move {
             loop {
                 let job = job_world.draw_job(agent.bank, DEFAULT_TIMEOUT_MS, None);
-                let job_id = job.job.header.job_id;
+                let job_id = job.submission.get_header().job_id;
                 agent.submit_once(job).await;
                 let request = BankRequest::GetJob {
                     job_id,
@@ -238,7 +247,9 @@ async fn run_overload(world: Arc<World>, conditions: OverloadConditions, capacit
 /// saved.
 async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeout_ms: u64) -> u64 {
     let pool = Arc::new(CreditPool::default());
-    (world.scheduler).spawn_task(None, send_heartbeats(agent.clone(), pool.clone()));
+    if world.path == SubmissionPath::Jobs {
+        (world.scheduler).spawn_task(None, send_heartbeats(agent.clone(), pool.clone()));
+    }
     let mut delays = Vec::new();
     let mut seconds = 0.0;
     while seconds * 1000.0 < DURATION_MS as f64 {
@@ -247,6 +258,11 @@ async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeo
     }
     let submit_job = async |delay: Duration| {
         sleep(delay).await;
+        if world.path == SubmissionPath::Batches {
+            return !agent
+                .submit_once(world.draw_job(agent.bank, timeout_ms, None))
+                .await;
+        }
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
         let cost = compute_job_cost(world.policy.count_blocks(), 2);
         let Ok(mut credit) = pool.acquire_credit(cost, deadline).await else {

@@ -10,7 +10,7 @@ use crate::{
     Summary,
     agents::Agent,
     faults::FaultInjector,
-    world::{AGENT_COUNT, World},
+    world::{AGENT_COUNT, SubmissionPath, World},
 };
 
 const FAULT_PHASE_MS: u64 = 4000;
@@ -25,9 +25,12 @@ const FINAL_JOB_INTERVAL_MS: u64 = 100;
 ///
 /// # Panics
 /// If a promise is violated.
-pub fn run_seed(seed: u64) -> Summary {
+pub fn run_seed(seed: u64, path: SubmissionPath) -> Summary {
     run_in_virtual_time(async {
-        let world = Arc::new(World::new(seed));
+        let world = Arc::new(World {
+            has_frequent_borrowers: true,
+            ..World::new(seed, path)
+        });
         world.run_scenario(seed, run_phases(world.clone())).await
     })
 }
@@ -120,7 +123,9 @@ async fn submit_final_jobs(world: &World, agents: &[Agent]) {
     };
     let submit_later = async |(group, index): (_, u64)| {
         sleep_ms(index * FINAL_JOB_INTERVAL_MS).await;
-        let agent = agents[index as usize % agents.len()].clone();
+        // With batches, the last agent cannot use the group that its bank operates.
+        let agent_count = agents.len() - usize::from(world.path == SubmissionPath::Batches);
+        let agent = agents[index as usize % agent_count].clone();
         let is_admitted = agent
             .run_job(DEFAULT_TIMEOUT_MS, Some(vec![group]), true)
             .await;

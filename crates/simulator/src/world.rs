@@ -1,9 +1,12 @@
 //! The state of one simulation, and its parts.
 
+pub mod agent_hosts;
+pub mod batch_checker;
 pub mod job_checker;
 pub mod lease_checker;
 pub mod ledger_client;
 pub mod network;
+pub mod opening_checker;
 pub mod performance;
 pub mod replicas;
 pub mod workers;
@@ -15,7 +18,7 @@ use bulwark_sealing::testing::TestCluster;
 use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
 use bulwark_types::{
     GROUP_SIZE, REPLICA_COUNT,
-    ids::{GroupId, ShardId, WorkerId},
+    ids::{BankId, GroupId, ShardId, WorkerId},
     policy::{Policy, PolicySet},
     record::SignedRecord,
     testing::{build_first_record, pin_replica_keys},
@@ -27,12 +30,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::{
+    agent_hosts::{AgentHost, create_agent_hosts},
     job_checker::JobChecker,
     lease_checker::LeaseChecker,
     network::Conditions,
     replicas::{Installation, ReplicaHost},
     workers::WorkerHost,
-    workload::{POLICY_VERSIONS, build_policy},
+    workload::{Books, POLICY_VERSIONS, build_policy},
 };
 
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
@@ -43,7 +47,17 @@ pub const AGENT_COUNT: u8 = 3;
 /// How long the scenario waits for anything that must happen.
 const LIVENESS_TIMEOUT_MS: u64 = 30_000;
 
+/// How a check reaches its group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SubmissionPath {
+    /// Its submitter stores the sealed inputs in the ledger.
+    Jobs,
+    /// The leader collects it in a batch.
+    Batches,
+}
+
 pub struct World {
+    pub path: SubmissionPath,
     pub scheduler: Arc<Scheduler>,
     pub random: Random,
     pub shard: ShardId,
@@ -59,6 +73,8 @@ pub struct World {
     pub worker_config: Option<WorkerConfig>,
     /// The contributors of a random job.
     pub contributor_counts: RangeInclusive<u64>,
+    /// Whether random jobs of batches can exhaust a query budget.
+    pub has_frequent_borrowers: bool,
     pub cluster: Mutex<TestCluster>,
     pub conditions: Mutex<Conditions>,
     pub clock_offsets_ms: Mutex<BTreeMap<ProcessIndex, i64>>,
@@ -67,6 +83,9 @@ pub struct World {
     pub input_disks: Vec<SimulatedDisk>,
     pub replicas: Vec<Mutex<ReplicaHost>>,
     pub workers: Vec<WorkerHost>,
+    /// Empty without batches, whose inputs the workload seals.
+    pub agents: Vec<AgentHost>,
+    pub books: Mutex<Books>,
     /// When the banks stop using a seed table that its group no longer reports.
     pub table_id_expiries: Mutex<BTreeMap<GroupId, Timestamp>>,
     pub jobs: Mutex<JobChecker>,
@@ -81,26 +100,34 @@ pub fn get_worker_index(worker: WorkerId) -> ProcessIndex {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
-        Self::new_shard(seed, ShardId(0))
-    }
-
-    /// Returns a world whose replicas and groups are those of `shard`.
-    pub fn new_shard(seed: u64, shard: ShardId) -> Self {
-        Self::with_size(seed, shard, None)
+    pub fn new(seed: u64, path: SubmissionPath) -> Self {
+        Self::with_size(seed, path, ShardId(0), None)
     }
 
     /// `size` is the number of banks and of groups. By default each of two or three groups has five banks.
-    pub fn with_size(seed: u64, shard: ShardId, size: Option<(u16, u16)>) -> Self {
-        let random = Random::new(seed);
+    /// With batches, two more banks operate no worker, and two banks have a second agent.
+    pub fn with_size(
+        seed: u64,
+        path: SubmissionPath,
+        shard: ShardId,
+        size: Option<(u16, u16)>,
+    ) -> Self {
+        let (random, has_batches) = (Random::new(seed), path == SubmissionPath::Batches);
         let group_count = random.draw_in(2..=3) as u16;
-        let (bank_count, group_count) =
-            size.unwrap_or((group_count * GROUP_SIZE as u16, group_count));
+        let (bank_count, group_count) = size.unwrap_or((
+            group_count * GROUP_SIZE as u16 + 2 * u16::from(has_batches),
+            group_count,
+        ));
         let mut cluster = TestCluster::new(bank_count, group_count, &mut *random.lock_rng());
         let topology = &mut cluster.topology;
         topology.shards = [(shard, topology.shards[&ShardId(0)].clone())].into();
         (topology.groups.values_mut()).for_each(|entry| entry.shard = shard);
         pin_replica_keys(topology);
+        for (bank, entry) in &mut topology.banks {
+            if has_batches && size.is_none() && [1, bank_count - 1].contains(&bank.0) {
+                entry.further_endpoints.push(entry.endpoint.clone());
+            }
+        }
         let installation = Installation {
             record: build_first_record(topology),
             topology: topology.clone().into(),
@@ -119,7 +146,16 @@ impl World {
         });
         let create_disks =
             || Vec::from_iter((0..REPLICA_COUNT).map(|_| SimulatedDisk::new(random.clone())));
+        let disks = create_disks();
         Self {
+            path,
+            agents: if has_batches {
+                create_agent_hosts(&cluster)
+            } else {
+                Vec::new()
+            },
+            books: Mutex::default(),
+            leases: LeaseChecker::new(disks.clone()).into(),
             scheduler: Arc::default(),
             shard,
             topology: cluster.topology.clone().into(),
@@ -132,16 +168,16 @@ impl World {
             policies: policies.into(),
             worker_config: None,
             contributor_counts: 1..=2,
+            has_frequent_borrowers: false,
             cluster: cluster.into(),
             conditions: Conditions::draw(&random).into(),
             clock_offsets_ms: Mutex::default(),
-            disks: create_disks(),
+            disks,
             input_disks: create_disks(),
             replicas: (0..REPLICA_COUNT).map(|_| Mutex::default()).collect(),
             workers: workers.map(WorkerHost::new).collect(),
             table_id_expiries: Mutex::default(),
             jobs: Mutex::default(),
-            leases: Mutex::default(),
             started_at: Instant::now(),
             is_fuzzing: false,
             random,
@@ -154,10 +190,10 @@ impl World {
         seed: u64,
         scenario: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        (0..self.count_servers()).for_each(|process| self.start_process(process));
+        (0..self.count_processes()).for_each(|process| self.start_process(process));
         let output = self.scheduler.run_until(seed, scenario).await;
         // Replicas refer to the world, so it is freed only without them.
-        (0..self.count_servers()).for_each(|process| self.crash_process(process));
+        (0..self.count_processes()).for_each(|process| self.crash_process(process));
         output
     }
 
@@ -187,24 +223,50 @@ impl World {
         FIRST_WORKER_INDEX + self.workers.len() as u8
     }
 
+    /// Returns the number of replicas, workers and agents that run production code.
+    pub fn count_processes(&self) -> u8 {
+        self.count_servers() + self.agents.len() as u8
+    }
+
+    /// Returns the number of the network's endpoints.
+    pub fn count_hosts(&self) -> u8 {
+        self.count_processes()
+            .max(self.count_servers() + AGENT_COUNT)
+    }
+
+    /// Returns the submitter with `index`. A leader avoids the group that a row's submitter operates, so with
+    /// batches only the last submitter is an operator, if enough banks are none.
+    pub fn get_submitter(&self, index: u8) -> BankId {
+        let group_count = self.topology.groups.len();
+        let bank = BankId((GROUP_SIZE * group_count) as u16 + u16::from(index));
+        let is_free =
+            group_count > 1 && index + 1 < AGENT_COUNT && self.topology.banks.contains_key(&bank);
+        match self.path {
+            SubmissionPath::Batches if is_free => bank,
+            _ => BankId(index.into()),
+        }
+    }
+
     pub fn get_worker(&self, process: ProcessIndex) -> &WorkerHost {
         &self.workers[usize::from(process - FIRST_WORKER_INDEX)]
     }
 
-    /// Boots a replica or a worker, unless it is running.
+    /// Boots a process, unless it is running.
     pub fn start_process(self: &Arc<Self>, process: ProcessIndex) {
         match process < FIRST_WORKER_INDEX {
             true => self.start_replica(process),
+            false if process >= self.count_servers() => self.start_agent(process),
             false => self.start_worker(process),
         }
     }
 
-    /// Cuts the power of a replica or a worker.
+    /// Cuts the power of a process.
     pub fn crash_process(&self, process: ProcessIndex) {
         self.scheduler.drop_tasks(Some(process));
         self.scheduler.set_paused(process, false);
         match process < FIRST_WORKER_INDEX {
             true => self.crash_replica(process),
+            false if process >= self.count_servers() => self.get_agent(process).discard_memory(),
             false => self.get_worker(process).discard_memory(),
         }
     }

@@ -1,10 +1,10 @@
 //! The loss of the leader and of every coordinator at the peak. `bulwark-simulator --failover` runs a whole shard.
 
-use bulwark_simulator::run_failover_seed;
+use bulwark_simulator::{SubmissionPath, run_failover_seed};
 
 #[test]
 fn failover_at_the_peak_moves_few_inputs_and_leaves_no_backlog() {
-    let report = run_failover_seed(0, 4);
+    let report = run_failover_seed(0, SubmissionPath::Jobs, 4);
     println!("{report:?}");
     let summary = &report.summary;
     let job_count = summary.succeeded_count + summary.failed_count;

@@ -9,7 +9,7 @@ use bulwark_messages::{
     ledger_api::{LedgerRequest, LedgerResponse},
 };
 use bulwark_simulation_runtime::{Random, corrupt_bytes};
-use bulwark_simulator::fuzz_seed;
+use bulwark_simulator::{SubmissionPath, fuzz_seed};
 use bulwark_transport::frame::{Frame, FrameKind};
 use bulwark_types::{
     ids::{BankId, GroupId},
@@ -83,8 +83,9 @@ fn decoders_allocate_little_for_any_input() {
 #[test]
 fn handlers_survive_corrupted_messages() {
     for seed in 0..8 {
-        let allocations =
-            allocation_counter::measure(|| assert!(fuzz_seed(seed) > 100, "seed {seed}"));
+        let allocations = allocation_counter::measure(|| {
+            assert!(fuzz_seed(seed, SubmissionPath::Jobs) > 100, "seed {seed}")
+        });
         assert!(
             allocations.bytes_max < 1 << 30,
             "seed {seed}: {allocations:?}"

@@ -1,6 +1,6 @@
 //! P8 under overload. `bulwark-simulator --overload` runs more seeds and combinations.
 
-use bulwark_simulator::{Bottleneck, OverloadConditions, run_overload_seed};
+use bulwark_simulator::{Bottleneck, OverloadConditions, SubmissionPath, run_overload_seed};
 
 fn run_conditions(bottleneck: Bottleneck, load_factor: f64, timeout_ms: u64) {
     let conditions = OverloadConditions {
@@ -8,7 +8,7 @@ fn run_conditions(bottleneck: Bottleneck, load_factor: f64, timeout_ms: u64) {
         load_factor,
         timeout_ms,
     };
-    let summary = run_overload_seed(0, conditions);
+    let summary = run_overload_seed(0, SubmissionPath::Jobs, conditions);
     assert!(
         summary.refused_count > 0 && summary.succeeded_count > 200,
         "{summary:?}"

@@ -14,7 +14,7 @@ use bulwark_transport::RecordStore;
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, JobId},
-    job::{Job, JobHeader},
+    job::JobHeader,
     record::{MemberRole, SignedRecord},
     slot_table::Route,
 };
@@ -24,7 +24,7 @@ use super::{Changes, Cluster, authority::get_policy_version};
 use crate::{
     agents::{Agent, REQUEST_TIMEOUT_MS, check_acknowledgement},
     scenario::DEFAULT_TIMEOUT_MS,
-    world::{AGENT_COUNT, World, job_checker::Loss, workload::ConsortiumCheck},
+    world::{AGENT_COUNT, World, job_checker::Loss, workload::CheckTerms},
 };
 
 /// How long a shard admits a replaced policy version at least.
@@ -276,7 +276,7 @@ impl Desk<'_> {
     async fn submit_to_owner(&self, route: &Route) -> Option<BankResponse> {
         let (cluster, agent) = (self.cluster, self.connect_agent(route.submission_id));
         let (world, record) = (&agent.client.world, self.records.get_record());
-        let check = ConsortiumCheck {
+        let check = CheckTerms {
             submission_id: route.submission_id,
             submitter: agent.bank,
             timeout_ms: DEFAULT_TIMEOUT_MS,
@@ -294,7 +294,7 @@ impl Desk<'_> {
         (self.records.offer_record(&cluster.draw_record())).expect("the records form a chain");
         let must_finish = cluster.is_tolerated || cluster.is_healthy.load(Ordering::Relaxed);
         let job = agent.track_job(world.draw_consortium_job(&check), must_finish);
-        let header = &job.header;
+        let header = job.get_header();
         (cluster
             .keys
             .lock()
@@ -303,7 +303,7 @@ impl Desk<'_> {
             .attempted_ids)
             .insert(header.job_id);
         let min_version = cluster.get_recovered_version(header.job_id);
-        let submission = (agent.client).submit_job(&job, route.revision, REQUEST_TIMEOUT_MS);
+        let submission = (agent.client).send_submission(&job, route.revision, REQUEST_TIMEOUT_MS);
         let response = match submission.await.0? {
             LedgerResponse::Bank(response) => response,
             LedgerResponse::Rejected(reason) => {
@@ -324,7 +324,7 @@ impl Desk<'_> {
                 cluster.check_contributors(header, record.revision);
             }
             BankResponse::Moved if cluster.changes == Changes::Growth => {
-                self.check_refund(&agent, &job).await
+                self.check_refund(&agent, header).await
             }
             _ => {}
         }
@@ -332,8 +332,8 @@ impl Desk<'_> {
     }
 
     /// The contributions to a key that has moved without a job must not count, even before their deadline.
-    async fn check_refund(&self, agent: &Agent, job: &Job) {
-        let (header, job_id) = (&job.header, job.header.get_submission_id());
+    async fn check_refund(&self, agent: &Agent, header: &JobHeader) {
+        let job_id = header.get_submission_id();
         let request = BankRequest::CheckContributions {
             submitter: header.submitter,
             spans: vec![ContributionSpan {

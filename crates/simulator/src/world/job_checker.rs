@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bulwark_messages::ledger_api::{Account, JobRecord, JobState};
 use bulwark_types::{
     ids::{BankId, GroupId, JobId, PublicKey},
-    job::{FailureReason, Outcome, SignedResult},
+    job::{FailureReason, JobHeader, Outcome, SignedResult},
     time::Timestamp,
     topology::ClusterSettings,
 };
@@ -14,8 +14,9 @@ use tokio::time::Instant;
 
 use crate::{
     Summary,
-    world::lease_checker::{LeaseChecker, record_unique},
-    world::workload::{InputDefect, TestJob},
+    world::lease_checker::LeaseChecker,
+    world::opening_checker::record_unique,
+    world::workload::{InputDefect, Submission, TestJob},
 };
 
 /// How far a job has come, as far as any response has shown.
@@ -51,6 +52,8 @@ struct TrackedJob {
     must_finish: bool,
     progress: Progress,
     terminal_state: Option<JobState>,
+    /// That of the last lease, with batches.
+    terminal_header: Option<JobHeader>,
     is_refused: bool,
     /// When a response first showed the job.
     seen_at: Option<Instant>,
@@ -86,6 +89,7 @@ impl JobChecker {
             must_finish,
             progress: Progress::Absent,
             terminal_state: None,
+            terminal_header: None,
             is_refused: false,
             seen_at: None,
             announced_loss: Loss::Nothing,
@@ -93,7 +97,8 @@ impl JobChecker {
             has_callback: false,
             timely_signatures: Vec::new(),
         };
-        self.jobs.insert(job.test_job.job.header.job_id, job);
+        self.jobs
+            .insert(job.test_job.submission.get_header().job_id, job);
     }
 
     pub fn start_request(&mut self, job_id: JobId, time: Timestamp) -> RequestStart {
@@ -115,7 +120,7 @@ impl JobChecker {
             start.progress
         );
         assert!(
-            start.time < job.test_job.job.header.deadline
+            start.time < job.test_job.submission.get_header().deadline
                 || matches!(progress, Progress::Absent | Progress::Terminal),
             "P3: job {} read as {progress:?} after its deadline",
             start.job_id
@@ -207,7 +212,7 @@ impl JobChecker {
         let jobs = self
             .jobs
             .values()
-            .filter(|job| job.test_job.job.header.submitter == bank && !job.is_gone);
+            .filter(|job| job.test_job.submission.get_header().submitter == bank && !job.is_gone);
         let (charged, refunded): (Vec<_>, Vec<_>) = jobs.filter_map(|job| job.terminal_state.as_ref()).partition(|state| {
             matches!(state, JobState::Completed { result, .. } if matches!(result.outcome, Outcome::Succeeded { .. }))
         });
@@ -237,16 +242,22 @@ impl JobChecker {
                 !job.is_refused || job.progress == Progress::Absent,
                 "P9: job {job_id} was refused and saved"
             );
+            assert!(
+                !leases.batches.has_lease(job_id)
+                    || job.progress != Progress::Absent
+                    || job.announced_loss != Loss::Nothing,
+                "P6: job {job_id} was evaluated and never saved"
+            );
             match &job.terminal_state {
                 None => summary.refused_count += u64::from(job.seen_at.is_none()),
                 Some(JobState::Completed { decided_at, result }) => {
-                    let header = &job.test_job.job.header;
+                    let header = job.terminal_header.as_ref().expect("the job is terminal");
                     assert!(
                         result.is_valid(header, &self.group_keys[&result.group]),
                         "P5: job {job_id} has an invalid signature"
                     );
-                    leases.check_fencing(job_id, result);
-                    job.check_outcome(result);
+                    leases.check_fencing(header, result);
+                    job.check_outcome(header, result);
                     if let Outcome::Failed(_) = result.outcome {
                         summary.failed_count += 1;
                         continue;
@@ -256,7 +267,8 @@ impl JobChecker {
                         "P3: job {job_id} was decided after its cut-off"
                     );
                     assert!(
-                        job.timely_signatures.contains(&result.signature),
+                        (job.timely_signatures.iter())
+                            .any(|prefix| result.signature.starts_with(prefix)),
                         "P3: no majority held the success of job {job_id} at its deadline"
                     );
                     summary.succeeded_count += 1;
@@ -278,8 +290,16 @@ impl JobChecker {
 impl TrackedJob {
     fn observe_record(&mut self, record: &JobRecord) -> Progress {
         let job_id = record.header.job_id;
+        let (submission, mut header) = (&self.test_job.submission, record.header.clone());
+        if let Submission::Check(_) = submission {
+            header = header.get_requested_header().into_owned();
+            header.candidates.clear();
+            (header.subject.iter_mut())
+                .for_each(|subject| subject.application_commitment = Default::default());
+        }
         assert_eq!(
-            record.header, self.test_job.job.header,
+            &header,
+            submission.get_header(),
             "P4: a job's header changed"
         );
         let progress = match &record.state {
@@ -291,6 +311,12 @@ impl TrackedJob {
                     state,
                     "P2: job {job_id} has two terminal states"
                 );
+                assert_eq!(
+                    self.terminal_header
+                        .get_or_insert_with(|| record.header.clone()),
+                    &record.header,
+                    "P4: the header of a terminal job changed"
+                );
                 Progress::Terminal
             }
         };
@@ -299,13 +325,25 @@ impl TrackedJob {
         progress
     }
 
-    fn check_outcome(&self, result: &SignedResult) {
+    fn check_outcome(&self, header: &JobHeader, result: &SignedResult) {
         let TestJob {
-            job,
-            verdict_key,
-            expected_verdict,
+            secret,
             defect,
+            missing_bank,
+            ..
         } = &self.test_job;
+        let missing_banks = header.get_missing_contributors();
+        let expected_verdict = (*defect != Some(InputDefect::OutOfRange))
+            .then(|| self.test_job.compute_verdict(header));
+        assert!(
+            !self.must_finish || missing_banks == missing_bank.as_slice(),
+            "P8: job {} omits {missing_banks:?}, expected {missing_bank:?}",
+            header.job_id
+        );
+        let verdict_key = match result.verdict_nonce {
+            Some(nonce) => secret.derive_batch_verdict_key(header, nonce),
+            None => secret.derive_verdict_key(header),
+        };
         // Three shares always fit one polynomial, so a missed inconsistent share yields either the
         // true input or a random one.
         let is_expected = match (result.outcome, defect) {
@@ -316,7 +354,6 @@ impl TrackedJob {
                 },
                 None | Some(InputDefect::InconsistentShare),
             ) => {
-                let missing_banks = job.header.get_missing_contributors();
                 let verdict = verdict_key.unmask_verdict(
                     result.group,
                     result.attempt,
@@ -327,9 +364,9 @@ impl TrackedJob {
                 assert!(
                     missing_banks.is_empty() || !verdict.is_ok_and(|verdict| verdict.approved),
                     "P11: job {} is approved without {missing_banks:?}",
-                    job.header.job_id
+                    header.job_id
                 );
-                verdict == Ok(*expected_verdict)
+                verdict.ok() == expected_verdict
             }
             (Outcome::Failed(_), Some(InputDefect::InconsistentShare))
             | (Outcome::Failed(FailureReason::InputOutOfRange), Some(InputDefect::OutOfRange))
@@ -342,7 +379,7 @@ impl TrackedJob {
         assert!(
             is_expected,
             "verdict: job {} (defect {defect:?}, expected {expected_verdict:?}) ended in {:?}",
-            job.header.job_id, result.outcome
+            header.job_id, result.outcome
         );
     }
 }

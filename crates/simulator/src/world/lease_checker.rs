@@ -1,30 +1,29 @@
 //! Checks P10 and fencing from the messages that workers send and receive.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    fmt::Debug,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use bulwark_messages::ledger_api::{GroupRequest, GroupResponse};
-use bulwark_mpc::{
-    field::{self, Fp},
-    shamir::{self, Polynomial},
-};
+use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_sealing::trim_job;
+use bulwark_simulation_runtime::SimulatedDisk;
 use bulwark_types::{
     ids::{Digest, FencingToken, JobId, WorkerId},
-    job::{Job, Lease, SignedResult},
+    job::{Job, JobHeader, Lease, SignedResult},
     wire,
 };
 use bulwark_worker::message::{Answer, Message, PeerShares};
 use bytes::Bytes;
 
-/// Every valid input is below this.
-const INPUT_BOUND: u64 = 1 << 34;
+use crate::world::{
+    batch_checker::BatchChecker,
+    opening_checker::{OpeningChecker, record_unique},
+};
 
-#[derive(Default)]
 pub struct LeaseChecker {
+    pub batches: BatchChecker,
     /// The submitted jobs, by the digest of their manifests.
     pub jobs: BTreeMap<Digest, Arc<Job>>,
     upcoming_jobs: BTreeSet<Digest>,
@@ -35,36 +34,36 @@ pub struct LeaseChecker {
     signatures: BTreeMap<FencingToken, Vec<Bytes>>,
     /// The first report of each lease's completion, with its sender.
     completion_reports: BTreeMap<FencingToken, (WorkerId, GroupRequest)>,
-    /// By token, round and member.
-    shares: BTreeMap<(FencingToken, u8, u8), (Option<Polynomial>, Bytes)>,
+    openings: OpeningChecker<FencingToken, Option<Polynomial>>,
     /// By token and member.
     consistency_shares: BTreeMap<(FencingToken, u8), Fp>,
     /// The consistency polynomial of the shares after round 0.
     polynomials: BTreeMap<FencingToken, Option<Polynomial>>,
-    /// What any three members' shares open, by token and round.
-    openings: BTreeMap<(FencingToken, u8), blake3::Hash>,
-    /// The first two masked inputs that each lease opened.
-    masked_inputs: BTreeMap<FencingToken, [Fp; 2]>,
     /// The signature share that each commitment's nonces produced.
     used_nonces: BTreeMap<Bytes, Bytes>,
 }
 
-/// Records `value` under `key`, which must never have had another value.
-pub fn record_unique<K: Ord + Debug, V: PartialEq>(
-    map: &mut BTreeMap<K, V>,
-    key: K,
-    value: V,
-    violation: &str,
-) {
-    match map.entry(key) {
-        Entry::Vacant(entry) => _ = entry.insert(value),
-        Entry::Occupied(entry) => assert!(*entry.get() == value, "{violation}: {:?}", entry.key()),
-    }
-}
-
 impl LeaseChecker {
+    /// `disks` have the replicas' logs.
+    pub fn new(disks: Vec<SimulatedDisk>) -> Self {
+        Self {
+            batches: BatchChecker::new(disks),
+            jobs: BTreeMap::new(),
+            upcoming_jobs: BTreeSet::new(),
+            prefetched_leases: BTreeSet::new(),
+            leases: BTreeMap::new(),
+            signatures: BTreeMap::new(),
+            completion_reports: BTreeMap::new(),
+            openings: OpeningChecker::default(),
+            consistency_shares: BTreeMap::new(),
+            polynomials: BTreeMap::new(),
+            used_nonces: BTreeMap::new(),
+        }
+    }
+
+    /// Counts each row of a batch's lease as one.
     pub fn count_leases(&self) -> u64 {
-        self.leases.len() as u64
+        self.leases.len() as u64 + self.batches.count_leased_rows()
     }
 
     fn list_job_leases(&self, job_id: JobId) -> impl Iterator<Item = &Arc<Lease>> {
@@ -73,16 +72,22 @@ impl LeaseChecker {
             .filter(move |lease| lease.job.header.job_id == job_id)
     }
 
+    /// Returns the signatures that workers have made for a job, or their first halves.
     pub fn list_signatures(&self, job_id: JobId) -> Vec<Bytes> {
         self.list_job_leases(job_id)
             .filter_map(|lease| self.signatures.get(&lease.token))
             .flatten()
             .cloned()
+            .chain(self.batches.list_signature_prefixes(job_id))
             .collect()
     }
 
     /// Checks that the issued `result` belongs to the newest lease of its job.
-    pub fn check_fencing(&self, job_id: JobId, result: &SignedResult) {
+    pub fn check_fencing(&self, header: &JobHeader, result: &SignedResult) {
+        if result.verdict_nonce.is_some() {
+            return self.batches.check_fencing(header, result);
+        }
+        let job_id = header.job_id;
         let newest = self
             .list_job_leases(job_id)
             .last()
@@ -109,6 +114,7 @@ impl LeaseChecker {
     }
 
     pub fn observe_request(&mut self, sender: WorkerId, request: &GroupRequest) {
+        self.batches.observe_request(sender, request);
         if let GroupRequest::Report(report) = request {
             for (token, result) in &report.completions {
                 self.completion_reports
@@ -123,6 +129,7 @@ impl LeaseChecker {
     }
 
     pub fn observe_response(&mut self, response: &GroupResponse) {
+        self.batches.observe_response(response);
         if let GroupResponse::UpcomingJobs(jobs) = response {
             self.upcoming_jobs.extend(jobs.iter().map(|job| job.digest));
         }
@@ -184,6 +191,7 @@ impl LeaseChecker {
                     lease.token
                 );
             }
+            Message::Batch(id, message) => self.batches.observe_message(sender, id.digest, message),
             Message::Shares(token, shares) => self.record_shares(*token, sender.member, shares),
             Message::Answer(_, Answer::Signature(signature)) => record_unique(
                 &mut self.used_nonces,
@@ -211,75 +219,7 @@ impl LeaseChecker {
                 let violation = "P10: shares after round 0 under two polynomials";
                 record_unique(&mut self.polynomials, token, message.polynomial, violation);
             }
-            let is_new = !self.shares.contains_key(&(token, round, member));
-            record_unique(
-                &mut self.shares,
-                (token, round, member),
-                (message.polynomial, shares.clone()),
-                "P10: a member sent two different shares for (token, round, member)",
-            );
-            if is_new {
-                self.record_opening(token, round, member, message.polynomial);
-            }
+            (self.openings).record_shares(token, round, member, message.polynomial, shares);
         }
-    }
-
-    /// Opens `round` from the shares of `member` and of two others with the same `polynomial`. If each
-    /// new member opens the same values, all shares lie on one polynomial, and so any three do.
-    fn record_opening(
-        &mut self,
-        token: FencingToken,
-        round: u8,
-        member: u8,
-        polynomial: Option<Polynomial>,
-    ) {
-        let entries = (self
-            .shares
-            .range((token, round, 0)..=(token, round, u8::MAX)))
-        .filter(|(_, entry)| entry.0 == polynomial)
-        .map(|(key, entry)| {
-            (
-                usize::from(key.2),
-                field::decode_elements(&entry.1).expect("shares decode"),
-            )
-        });
-        let mut columns = Vec::from_iter(entries);
-        columns.sort_by_key(|column| column.0 != usize::from(member));
-        let Some(columns) = columns.first_chunk() else {
-            return;
-        };
-        let values = shamir::reconstruct(
-            columns
-                .each_ref()
-                .map(|(member, shares)| (*member, &shares[..])),
-        )
-        .expect("the shares have one length");
-        record_unique(
-            &mut self.openings,
-            (token, round),
-            blake3::hash(&field::encode_elements(&values)),
-            "P10: two different openings of (token, round)",
-        );
-        if round == 0 {
-            self.record_masked_inputs(token, &values);
-        }
-    }
-
-    /// Two inputs under one mask differ by less than [`INPUT_BOUND`], whatever the leases claim.
-    /// Two independent pairs are that close with probability 2^-52.
-    fn record_masked_inputs(&mut self, token: FencingToken, values: &[Fp]) {
-        let values = [values[0], values[1]];
-        let is_close = |(&left, &right): (&Fp, &Fp)| {
-            (left - right).value().min((right - left).value()) < INPUT_BOUND
-        };
-        for (other_token, other_values) in &self.masked_inputs {
-            let is_mask_reused =
-                *other_token != token && values.iter().zip(other_values).all(is_close);
-            assert!(
-                !is_mask_reused,
-                "P10: leases {token} and {other_token} opened inputs under one mask"
-            );
-        }
-        self.masked_inputs.insert(token, values);
     }
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bulwark_consensus::ReplicaIndex;
+use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse,
 };
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{world::World, world::network::LinkFault};
+use crate::{world::World, world::network::LinkFault, world::workload::Submission};
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL_MS: u64 = 20;
@@ -164,8 +165,34 @@ impl LedgerClient {
         (response, unknown_count > 0)
     }
 
-    /// Like [`Self::request`] for a submission, with the production rule for the copies of its inputs.
-    pub async fn submit_job(
+    /// Like [`Self::request`] for a submission.
+    pub async fn send_submission(
+        &self,
+        submission: &Submission,
+        route_revision: u64,
+        timeout_ms: u64,
+    ) -> (Option<LedgerResponse>, bool) {
+        let check = match submission {
+            Submission::Job(job) => return self.submit_job(job, route_revision, timeout_ms).await,
+            Submission::Check(check) => Arc::new(CheckSubmission {
+                route_revision,
+                ..(**check).clone()
+            }),
+        };
+        // The leader holds the request during the collection.
+        let deadline =
+            Instant::now() + Duration::from_millis(timeout_ms + u64::from(check.timeout_ms));
+        let build_request = || {
+            LedgerRequest::Bank(
+                self.records.get_id(),
+                BankRequest::SubmitCheck(check.clone()),
+            )
+        };
+        self.repeat_request(build_request, deadline).await
+    }
+
+    /// Applies the production rule for the copies of the job's inputs.
+    async fn submit_job(
         &self,
         job: &Arc<Job>,
         route_revision: u64,

@@ -1,9 +1,12 @@
 //! Delay, reordering, loss, duplication and one-way partitions.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_simulation_runtime::{ProcessIndex, Random, sleep_ms};
 use bulwark_types::{REPLICA_COUNT, time::Timestamp};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
 
 use crate::{
     world::World,
@@ -122,13 +125,56 @@ impl World {
     }
 
     /// Waits for the first copy of `message`. Returns `None` if it is lost.
-    pub async fn transmit_message(
+    async fn transmit_message(
         &self,
         from: ProcessIndex,
         to: ProcessIndex,
         message: &[u8],
+        is_bulk: bool,
     ) -> Option<()> {
-        sleep_ms(*self.draw_delays_ms(from, to, message, false).first()?).await;
+        sleep_ms(*self.draw_delays_ms(from, to, message, is_bulk).first()?).await;
         Some(())
+    }
+
+    /// Sends `request` now, and runs the task that `handle` returns in process `to`. A loss, or no task, is
+    /// either `None`, like a closed connection, or silence.
+    pub fn call_process<H>(
+        self: &Arc<Self>,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        request: Bytes,
+        handle: H,
+    ) -> BoxFuture<'static, Option<Bytes>>
+    where
+        H: FnOnce(&World, Bytes) -> Option<BoxFuture<'static, Bytes>> + Send + 'static,
+    {
+        let is_bulk = (self.conditions.lock().performance.as_ref())
+            .is_some_and(|model| to >= model.first_input_sender);
+        let (world, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.scheduler.spawn_task(None, async move {
+            let exchange = async {
+                world.transmit_message(from, to, &request, is_bulk).await?;
+                let task = handle(&world, request)?;
+                let response = world.scheduler.run_on(to, task).await?;
+                world
+                    .transmit_message(to, from, &response, false)
+                    .await
+                    .map(|()| response)
+            };
+            if let Some(response) = exchange.await {
+                sender.send(response).ok();
+            }
+        });
+        let is_loss_silent = self
+            .get_link_fault(from, to)
+            .or(self.get_link_fault(to, from))
+            .is_some()
+            && self.random.draw_bool(0.5);
+        Box::pin(async move {
+            match receiver.await {
+                Err(_) if is_loss_silent => std::future::pending().await,
+                result => result.ok(),
+            }
+        })
     }
 }

@@ -54,7 +54,8 @@ pub struct PerformanceModel {
     /// The bytes of a default job's preprocessing over those of a simulated job's.
     bulk_weight: f64,
     pub impairments: BTreeMap<ProcessIndex, Impairment>,
-    /// From this index on, a process's long messages are inputs, and count as bulk data.
+    /// From this index on, a process's long messages are inputs, and count as bulk data. So do the calls
+    /// that it gets, since a check of all banks would need many more.
     pub first_input_sender: ProcessIndex,
     queue_end_times: BTreeMap<Queue, Duration>,
 }

@@ -12,14 +12,13 @@ use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, Simulated
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{AgentId, WorkerId},
+    ids::{AgentId, NodeId, ReplicaId, WorkerId},
     record::SignedRecord,
     topology::Topology,
 };
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::Rng;
-use tokio::sync::oneshot;
 
 use crate::world::World;
 
@@ -95,27 +94,43 @@ impl Network for ReplicaEnvironment {
             .call_replica(from, to, request, move |ledger, request| {
                 ledger.handle_peer_request(from, request)
             });
-        Box::pin(async move {
-            tokio::time::timeout(timeout, response)
-                .await
-                .ok()
-                .flatten()
-                .ok_or_else(|| NetworkError("no response".into()))
-        })
+        limit_call(response, timeout)
     }
+}
+
+fn limit_call(
+    response: BoxFuture<'static, Option<Bytes>>,
+    timeout: Duration,
+) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+    Box::pin(async move {
+        let response = tokio::time::timeout(timeout, response).await;
+        response
+            .ok()
+            .flatten()
+            .ok_or_else(|| NetworkError("no response".into()))
+    })
 }
 
 impl BatchNetwork for ReplicaEnvironment {
     fn call_agent(
         &self,
         agent: AgentId,
-        _: [Bytes; 2],
-        _: Duration,
+        request: [Bytes; 2],
+        timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        Box::pin(async move { Err(NetworkError(format!("{agent} accepts no calls"))) })
+        limit_call(
+            self.0.call_agent(self.1, agent, request.concat().into()),
+            timeout,
+        )
     }
 
-    fn send_to_worker(&self, _: WorkerId, _: Bytes) {}
+    fn send_to_worker(&self, worker: WorkerId, message: Bytes) {
+        let sender = NodeId::Ledger(ReplicaId {
+            shard: self.0.shard,
+            replica: self.1,
+        });
+        self.0.send_member_message(self.1, sender, worker, &message);
+    }
 }
 
 impl World {
@@ -141,8 +156,7 @@ impl World {
         leader.map(|(replica, _)| replica)
     }
 
-    /// Sends `request` now, and runs `handle` in whichever boot of replica `to` it reaches. A loss is
-    /// either `None`, like a closed connection, or silence.
+    /// Sends `request` now, and runs `handle` in whichever boot of replica `to` it reaches.
     pub fn call_replica<H>(
         self: &Arc<Self>,
         from: ProcessIndex,
@@ -153,34 +167,9 @@ impl World {
     where
         H: FnOnce(Arc<Ledger>, Bytes) -> BoxFuture<'static, Bytes> + Send + 'static,
     {
-        let (world, (sender, receiver)) = (self.clone(), oneshot::channel());
-        self.scheduler.spawn_task(None, async move {
-            let exchange = async {
-                world.transmit_message(from, to, &request).await?;
-                let ledger = world.get_ledger(to)?;
-                let response = world
-                    .scheduler
-                    .run_on(to, async move { handle(ledger, request).await })
-                    .await?;
-                world
-                    .transmit_message(to, from, &response)
-                    .await
-                    .map(|()| response)
-            };
-            if let Some(response) = exchange.await {
-                sender.send(response).ok();
-            }
-        });
-        let is_loss_silent = self
-            .get_link_fault(from, to)
-            .or(self.get_link_fault(to, from))
-            .is_some()
-            && self.random.draw_bool(0.5);
-        Box::pin(async move {
-            match receiver.await {
-                Err(_) if is_loss_silent => std::future::pending().await,
-                result => result.ok(),
-            }
+        self.call_process(from, to, request, move |world, request| {
+            let ledger = world.get_ledger(to)?;
+            Some(Box::pin(async move { handle(ledger, request).await }))
         })
     }
 

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_messages::ledger_api::{
-    GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
+use bulwark_messages::{
+    batch_api::MemberMessage,
+    ledger_api::{GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
 };
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
 use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
-    ids::{GroupId, NodeId, SeedTableId, WorkerId},
+    batch::BatchInput,
+    ids::{AgentId, Digest, GroupId, NodeId, SeedTableId, WorkerId},
     wire,
 };
 use bulwark_worker::{
@@ -38,6 +40,8 @@ const MAX_STEPS_PER_INSTANT: u32 = 100_000;
 enum Input {
     Message(WorkerId, Message),
     Response(LedgerCall, GroupResponse),
+    MemberMessage(NodeId, MemberMessage),
+    Fetched(Digest, Option<BatchInput>),
     Shutdown,
     ReloadTopology,
 }
@@ -220,13 +224,25 @@ impl World {
             for _ in 0..input_count {
                 match host.pop_due_input(is_timed) {
                     Some(Input::Message(sender, message)) => {
-                        self.charge_cpu_time(process, &message);
+                        self.charge_cpu_time(process, &message, message.is_bulk());
                         worker.handle_message(now, sender, message);
                     }
                     Some(Input::Response(call, response)) => {
                         self.check_leases(|checker| checker.observe_response(&response));
-                        self.deliver_stale_reports(&response);
+                        let reports = if self.is_fuzzing {
+                            Vec::new()
+                        } else {
+                            self.leases.lock().list_stale_reports(&response)
+                        };
+                        self.deliver_stale_reports(reports);
                         worker.handle_ledger_response(now, call, response);
+                    }
+                    Some(Input::MemberMessage(sender, message)) => {
+                        self.charge_cpu_time(process, &message, false);
+                        worker.handle_member_message(now, sender, message);
+                    }
+                    Some(Input::Fetched(digest, input)) => {
+                        worker.handle_fetched_input(now, digest, input)
                     }
                     Some(Input::Shutdown) => worker.begin_shutdown(now),
                     Some(Input::ReloadTopology) => {
@@ -257,26 +273,30 @@ impl World {
         host.discard_memory();
     }
 
-    fn charge_cpu_time(&self, process: ProcessIndex, message: &Message) {
+    fn charge_cpu_time(
+        &self,
+        process: ProcessIndex,
+        message: &impl serde::Serialize,
+        is_bulk: bool,
+    ) {
         if let Some(model) = &self.conditions.lock().performance
             && let Some(memory) = &mut *self.get_worker(process).memory.lock()
         {
             let byte_count = wire::encode(message).len();
-            memory.cpu_time += model.compute_cpu_time(process, byte_count, message.is_bulk());
+            memory.cpu_time += model.compute_cpu_time(process, byte_count, is_bulk);
         }
     }
 
     /// Delivers late copies of completions at the worst time, just after their jobs were leased again.
     /// Random delays almost never hit that interval.
-    fn deliver_stale_reports(&self, response: &GroupResponse) {
+    fn deliver_stale_reports(&self, mut reports: Vec<(WorkerId, GroupRequest)>) {
+        reports.append(&mut self.leases.lock().batches.stale_results);
         let Some((leader, ledger)) = self
             .find_leader()
             .and_then(|leader| Some((leader, self.get_ledger(leader)?)))
         else {
             return;
         };
-        let mut reports = Vec::new();
-        self.check_leases(|checker| reports = checker.list_stale_reports(response));
         for (sender, report) in reports {
             let ledger = ledger.clone();
             self.scheduler.spawn_task(Some(leader), async move {
@@ -287,14 +307,50 @@ impl World {
         }
     }
 
+    /// Sends an encoded [`MemberMessage`] of `sender`, which is process `from`.
+    pub fn send_member_message(
+        &self,
+        from: ProcessIndex,
+        sender: NodeId,
+        worker: WorkerId,
+        bytes: &[u8],
+    ) {
+        let (to, message) = (
+            get_worker_index(worker),
+            wire::decode::<MemberMessage>(bytes).expect("a message decodes"),
+        );
+        tracing::trace!(%sender, to = %NodeId::Worker(worker), "{:.200}", format!("{message:?}"));
+        self.check_leases(|checker| checker.batches.observe_member_message(&message));
+        if !matches!(message, MemberMessage::Input { .. }) {
+            self.deliver_stale_reports(Vec::new());
+        }
+        if let Some(message) = self.corrupt_message(bytes) {
+            (self.get_worker(to)).push_input(
+                self.random.draw_in(0..=3),
+                Input::MemberMessage(sender, message),
+            );
+        }
+        for delay_ms in self.draw_delays_ms(from, to, bytes, false) {
+            (self.get_worker(to))
+                .push_input(delay_ms, Input::MemberMessage(sender, message.clone()));
+        }
+    }
+
     fn perform_output(self: &Arc<Self>, host: &WorkerHost, output: Output) {
         let process = get_worker_index(host.id);
+        let create_client = || LedgerClient {
+            world: self.clone(),
+            node: NodeId::Worker(host.id),
+            process,
+            holders: host.holders.clone(),
+            records: RecordStore::new(self.first_record.clone()),
+        };
         match output {
             Output::Send(recipient, message) => {
                 tracing::trace!(to = %NodeId::Worker(recipient), "{:.400}", format!("{message:?}"));
                 self.check_leases(|checker| checker.observe_message(host.id, recipient, &message));
                 let (to, bytes) = (get_worker_index(recipient), wire::encode(&message));
-                self.charge_cpu_time(process, &message);
+                self.charge_cpu_time(process, &message, message.is_bulk());
                 if let Some(message) = self.corrupt_message(&bytes) {
                     self.get_worker(to)
                         .push_input(self.random.draw_in(0..=3), Input::Message(host.id, message));
@@ -310,19 +366,13 @@ impl World {
                 if let GroupRequest::Report(report) = &request {
                     self.update_table_id(host.id.group, report.health.seed_table_id);
                 }
-                let client = LedgerClient {
-                    world: self.clone(),
-                    node: NodeId::Worker(host.id),
-                    process,
-                    holders: host.holders.clone(),
-                    records: RecordStore::new(self.first_record.clone()),
-                };
                 self.scheduler.spawn_task(
                     Some(process),
-                    call_ledger(client, call, request).in_current_span(),
+                    call_ledger(create_client(), call, request).in_current_span(),
                 );
             }
-            Output::FetchInput { .. } => {}
+            Output::FetchInput { agent, digest } => (self.scheduler)
+                .spawn_task(Some(process), fetch_input(create_client(), agent, digest)),
             Output::StoreKey(file) => host.key_files.lock().push(file),
             Output::StoreRegisteredKey(key) => *host.registered_key.lock() = Some(key),
             Output::StoreSeedTables(file) => *host.seed_file.lock() = Some(file),
@@ -339,6 +389,16 @@ impl World {
         } else if expiries.get(&group).is_some_and(|&expiry| expiry < now) {
             table_ids.remove(&group);
         }
+    }
+}
+
+async fn fetch_input(client: LedgerClient, agent: AgentId, digest: Digest) {
+    let response = client.request(
+        LedgerRequest::FetchInput { agent, digest },
+        LEDGER_TIMEOUT_MS,
+    );
+    if let Some(LedgerResponse::Input(input)) = response.await.0 {
+        (client.world.get_worker(client.process)).push_input(0, Input::Fetched(digest, input));
     }
 }
 
