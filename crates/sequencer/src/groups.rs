@@ -68,13 +68,18 @@ impl Groups {
         self.views.iter().map(|view| &view.facts)
     }
 
+    /// Returns the groups of the best tier, and those that would be as good if they were available. The view has
+    /// an unavailable group only while it may be changing its coordinator, which must make no bank missing.
     fn list_eligible_groups(&self, submitter: BankId) -> impl Iterator<Item = &GroupFacts> + Clone {
         let get_tier = move |facts: &GroupFacts| {
             let is_operated = facts.operators.contains(&submitter);
             (facts.is_draining, !facts.is_available, is_operated)
         };
         let best_tier = self.list_facts().map(get_tier).min();
-        (self.list_facts()).filter(move |facts| Some(get_tier(facts)) == best_tier)
+        self.list_facts().filter(move |facts| {
+            let (is_draining, _, is_operated) = get_tier(facts);
+            best_tier.is_some_and(|best| (is_draining, is_operated) <= (best.0, best.2))
+        })
     }
 
     /// Returns whether `bank` has found each group unusable that could evaluate the job of `header`.
@@ -123,6 +128,7 @@ impl Groups {
             let rank = (
                 !has_policy,
                 is_unusable,
+                !facts.is_available,
                 !facts.has_quorum(facts.all_banks_mask),
                 saved_job.is_some_and(|job| job.last_group == group),
             );

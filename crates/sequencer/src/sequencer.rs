@@ -280,6 +280,12 @@ impl<K: Copy + Ord> Sequencer<K> {
         }
         let is_permitted = |key, group| matches!(&self.rows[&key].stage, Stage::Queued { permitted_groups, .. } if permitted_groups.contains(&group));
         let decisions = self.scheduler.poll_decisions(supplies, is_permitted, now);
+        tracing::trace!(
+            ?supplies,
+            queued_count = self.scheduler.count_queued_rows(),
+            decision_count = decisions.len(),
+            "scheduled"
+        );
         self.has_scheduler_event = false;
         for decision in decisions {
             match decision {
@@ -367,6 +373,7 @@ impl<K: Copy + Ord> Sequencer<K> {
     }
 
     fn fail_row(&mut self, key: K, error: RowError) {
+        tracing::debug!(?error, "refused a row");
         self.remove_row(key);
         self.actions.push(Action::Fail(key, error));
     }

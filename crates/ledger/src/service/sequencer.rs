@@ -175,6 +175,8 @@ impl<'a> Leadership<'a> {
         for key in Vec::from_iter(unproposed_keys) {
             self.end_job(key, Some(CheckOutcome::NotLeader));
         }
+        // This replica can lead again in the same term, where a failed proposal would fill its group's window.
+        self.ledger.lease_assigner.lock().end_all_proposals();
         self.sequencer.get_next_id()
     }
 

@@ -281,6 +281,11 @@ impl LeaseAssigner {
         (assigned.proposed_leases).retain(|proposed| proposed.challenge != lease.challenge);
     }
 
+    /// Like [`Self::end_proposal`] for every lease, once nothing awaits their commits.
+    pub fn end_all_proposals(&mut self) {
+        (self.groups.values_mut()).for_each(|assigned| assigned.proposed_leases.clear());
+    }
+
     /// Lists the capacity of each group that has registered a key, at ledger time `now`.
     pub fn list_capacities(&self, state: &LedgerState, now: Timestamp) -> Vec<GroupCapacity> {
         let unassigned = GroupAssignments::default();

@@ -75,6 +75,20 @@ fn rows_avoid_the_groups_that_a_bank_cannot_use() {
 }
 
 #[test]
+fn bank_is_not_missing_while_its_only_group_changes_its_coordinator() {
+    let mut world = World::new(1, 2);
+    refuse_groups(&mut world, |exchange, group| {
+        exchange.agent.bank == LENDER && group == 0
+    });
+    world.view.groups[1].facts.is_available = false;
+    let key = world.submit_check();
+    world.run_until(300);
+    world.view.groups[1].facts.is_available = true;
+    world.run_until_answered();
+    assert_eq!(list_missing_banks(world.answers[&key].result.clone()), []);
+}
+
+#[test]
 fn bank_that_can_use_no_group_is_missing_until_it_can() {
     let mut world = World::new(1, 3);
     refuse_groups(&mut world, |exchange, _| exchange.agent.bank == LENDER);
