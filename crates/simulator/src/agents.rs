@@ -2,22 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_ledger::testing::build_submit_request;
+use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, CallbackPage, JobRecord, JobState, LedgerRequest, LedgerResponse,
 };
 use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
-use bulwark_transport::{HolderSelector, RecordStore};
+use bulwark_transport::RecordStore;
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, GroupId, JobId, NodeId},
 };
+use futures::future::{join, join_all, join3};
 
-use crate::{
-    world::World,
-    world::ledger_client::LedgerClient,
-    world::workload::{Submission, TestJob},
-};
+use crate::{world::World, world::ledger_client::LedgerClient, world::workload::TestJob};
 
 pub const REQUEST_TIMEOUT_MS: u64 = 1000;
 
@@ -27,21 +24,16 @@ pub struct Agent {
     pub client: LedgerClient,
 }
 
-pub fn check_acknowledgement(world: &World, submission: &Submission, record: &JobRecord) {
-    let job_id = submission.get_header().job_id;
+pub fn check_acknowledgement(world: &World, submission: &Arc<CheckSubmission>, record: &JobRecord) {
+    let job_id = submission.header.job_id;
     assert!(
         is_on_majority(&world.disks, &job_id.0),
         "P1: job {job_id} was acknowledged before a majority had it on disk"
     );
     let is_live = matches!(record.state, JobState::Queued | JobState::Leased);
-    let has_durable_inputs = || match submission {
-        Submission::Job(job) => (job.contributions.iter().chain([&job.application]))
-            .all(|input| is_on_majority(&world.input_disks, &input.0)),
-        Submission::Check(check) => is_on_majority(&world.disks, &check.request.0),
-    };
     assert!(
-        !is_live || has_durable_inputs(),
-        "P1: job {job_id} was acknowledged before a majority had its inputs or its request on disk"
+        !is_live || is_on_majority(&world.disks, &submission.request.0),
+        "P1: job {job_id} was acknowledged before a majority had its request on disk"
     );
 }
 
@@ -54,7 +46,6 @@ impl Agent {
                 world: world.clone(),
                 node: NodeId::Agent(bank.into()),
                 process: world.count_servers() + bank.0 as u8,
-                holders: HolderSelector::new(index.into()).into(),
                 records: RecordStore::new(world.first_record.clone()),
             },
         }
@@ -86,10 +77,10 @@ impl Agent {
     pub async fn run_job(
         self,
         timeout_ms: u64,
-        candidates: Option<Vec<GroupId>>,
+        sole_group: Option<GroupId>,
         must_finish: bool,
     ) -> bool {
-        let test_job = (self.client.world).draw_job(self.bank, timeout_ms, candidates);
+        let test_job = (self.client.world).draw_job(self.bank, timeout_ms, sole_group);
         self.run_test_job(test_job, timeout_ms, must_finish).await
     }
 
@@ -98,53 +89,48 @@ impl Agent {
         let world = self.client.world.clone();
         let (job, job_id) = (
             test_job.submission.clone(),
-            test_job.submission.get_header().job_id,
+            test_job.submission.header.job_id,
         );
-        tracing::debug!(%job_id, timeout_ms, must_finish, candidates = ?job.get_header().candidates, defect = ?test_job.defect, "submitting");
+        tracing::debug!(%job_id, timeout_ms, must_finish, contributors = ?job.header.contributors, defect = ?test_job.defect, "submitting");
         world.jobs.lock().add_job(test_job, must_finish);
         let audit = self.audit_job(job_id, timeout_ms);
         let reads = async {
             for _ in 0..3 {
                 sleep_ms(world.random.draw_in(0..=timeout_ms.min(600) / 2)).await;
-                self.read_job(job_id).await;
+                join(self.read_job(job_id), self.repeat_saved_check(&job)).await;
             }
         };
         let submissions = async {
             let copy_count = world.random.pick_from(&[1, 1, 1, 3]);
             let is_interrupted =
                 world.random.draw_bool(0.1) && self.interrupt_submission(&job).await;
-            let outcomes = futures::future::join_all(
-                (0..copy_count).map(|_| self.submit_job(&job, REQUEST_TIMEOUT_MS)),
-            )
-            .await;
+            let outcomes =
+                join_all((0..copy_count).map(|_| self.submit_job(&job, REQUEST_TIMEOUT_MS))).await;
             if !is_interrupted && outcomes.iter().all(|&outcome| outcome == Some(false)) {
                 world.jobs.lock().record_refusal(job_id);
             }
             outcomes.contains(&Some(true))
         };
-        futures::future::join3(submissions, audit, reads).await.0
+        join3(submissions, audit, reads).await.0
     }
 
     /// Submits a job exactly once, and returns whether it was acknowledged.
     pub async fn submit_once(&self, test_job: TestJob) -> bool {
         let job = self.track_job(test_job, false);
-        let timeout_ms =
-            (job.get_header().deadline).get_ms_since(self.client.world.get_true_time());
+        let timeout_ms = (job.header.deadline).get_ms_since(self.client.world.get_true_time());
         self.submit_job(&job, timeout_ms).await == Some(true)
     }
 
     /// Passes the job to the checker, and audits it at its deadline.
-    pub fn track_job(&self, test_job: TestJob, must_finish: bool) -> Submission {
+    pub fn track_job(&self, test_job: TestJob, must_finish: bool) -> Arc<CheckSubmission> {
         let (world, job, agent) = (
             &self.client.world,
             test_job.submission.clone(),
             self.clone(),
         );
         let (job_id, timeout_ms) = (
-            job.get_header().job_id,
-            job.get_header()
-                .deadline
-                .get_ms_since(world.get_true_time()),
+            job.header.job_id,
+            job.header.deadline.get_ms_since(world.get_true_time()),
         );
         world.jobs.lock().add_job(test_job, must_finish);
         (world.scheduler).spawn_task(
@@ -158,42 +144,27 @@ impl Agent {
     async fn audit_job(&self, job_id: JobId, timeout_ms: u64) {
         let world = &self.client.world;
         sleep_ms(timeout_ms).await;
-        let mut signatures = world.leases.lock().list_signatures(job_id);
+        let mut signatures = Vec::from_iter(world.leases.lock().list_signature_prefixes(job_id));
         signatures.retain(|signature| is_on_majority(&world.disks, signature));
         (world.jobs.lock()).record_timely_signatures(job_id, signatures);
         self.read_job(job_id).await;
     }
 
-    /// Submits like an agent that dies during the collection, or after two copies, which must not save the job.
+    /// Submits like an agent that dies during the collection.
     /// Returns whether the submission may still take effect.
-    async fn interrupt_submission(&self, submission: &Submission) -> bool {
-        let (client, world) = (&self.client, &self.client.world);
-        let Submission::Job(job) = submission else {
-            let timeout = Duration::from_millis(world.random.draw_in(0..=20));
-            return (tokio::time::timeout(timeout, self.submit_job(submission, 0)).await)
-                != Ok(Some(false));
-        };
-        let copy = LedgerRequest::StoreInputs(job.clone());
-        let first_replica = world.random.draw_in(0..=REPLICA_COUNT as u64 - 2) as u8;
-        let copies = [0, 1].map(|offset| client.call_replica(first_replica + offset, &copy));
-        let timeout = Duration::from_millis(REQUEST_TIMEOUT_MS / 10);
-        drop(tokio::time::timeout(timeout, futures::future::join_all(copies)).await);
-        let request = LedgerRequest::Bank(Default::default(), build_submit_request(job));
-        let (response, had_unknown_outcome) = client.request(request, REQUEST_TIMEOUT_MS).await;
-        if let Some(LedgerResponse::Bank(BankResponse::Job(record))) = response {
-            check_acknowledgement(world, submission, &record);
-        }
-        had_unknown_outcome
+    async fn interrupt_submission(&self, submission: &Arc<CheckSubmission>) -> bool {
+        let timeout = Duration::from_millis(self.client.world.random.draw_in(0..=20));
+        tokio::time::timeout(timeout, self.submit_job(submission, 0)).await != Ok(Some(false))
     }
 
     /// Returns whether the job was saved, or `None` if that is unknown.
-    pub async fn submit_job(&self, job: &Submission, timeout_ms: u64) -> Option<bool> {
-        let (world, job_id) = (&self.client.world, job.get_header().job_id);
+    pub async fn submit_job(&self, job: &Arc<CheckSubmission>, timeout_ms: u64) -> Option<bool> {
+        let (world, job_id) = (&self.client.world, job.header.job_id);
         let start = world
             .jobs
             .lock()
             .start_request(job_id, world.get_true_time());
-        match (self.client).send_submission(job, 0, timeout_ms).await {
+        match (self.client).submit_check(job, 0, timeout_ms).await {
             (Some(LedgerResponse::Bank(BankResponse::Job(record))), _) => {
                 check_acknowledgement(world, job, &record);
                 world.jobs.lock().observe_response(start, Some(&record));
@@ -208,20 +179,43 @@ impl Agent {
                 )),
                 had_unknown_outcome,
             ) => {
-                tracing::debug!(%job_id, ?response, "refused");
+                tracing::debug!(%job_id, bank = %self.bank, ?response, "refused");
                 world.jobs.lock().observe_response(start, None);
                 (!had_unknown_outcome).then_some(false)
             }
-            // Unlike `Overloaded`, this does not prove that no job has the ID.
-            (
-                Some(LedgerResponse::Bank(BankResponse::UnconfirmedAbsences(_))),
-                had_unknown_outcome,
-            )
-            | (None, had_unknown_outcome) => (!had_unknown_outcome).then_some(false),
+            (None, had_unknown_outcome) => (!had_unknown_outcome).then_some(false),
             (Some(response), _) => {
                 panic!("the ledger answered a correct submission with {response:?}")
             }
         }
+    }
+
+    /// Submits a saved job again at a random replica. A deposed leader lacks the job, and must not refuse it.
+    async fn repeat_saved_check(&self, check: &Arc<CheckSubmission>) {
+        let world = &self.client.world;
+        let start = (world.jobs.lock()).start_request(check.header.job_id, world.get_true_time());
+        if !start.is_job_saved() {
+            return;
+        }
+        let request = LedgerRequest::Bank(
+            self.client.records.get_id(),
+            BankRequest::SubmitCheck(check.clone()),
+        );
+        match self.call_random_replica(&request).await {
+            Some(LedgerResponse::Bank(BankResponse::Job(record))) => {
+                world.jobs.lock().observe_response(start, Some(&record))
+            }
+            Some(LedgerResponse::Bank(_) | LedgerResponse::Rejected(_)) => {
+                world.jobs.lock().observe_response(start, None)
+            }
+            _ => {}
+        }
+    }
+
+    async fn call_random_replica(&self, request: &LedgerRequest) -> Option<LedgerResponse> {
+        let replica = (self.client.world.random).draw_in(0..=REPLICA_COUNT as u64 - 1);
+        let call = self.client.call_replica(replica as u8, request);
+        (tokio::time::timeout(Duration::from_millis(REQUEST_TIMEOUT_MS), call).await).ok()?
     }
 
     /// Reads from the leader, or from a random replica, which may be a deposed leader.
@@ -241,14 +235,7 @@ impl Agent {
         let response = if world.random.draw_bool(0.5) {
             self.client.request(request, REQUEST_TIMEOUT_MS).await.0
         } else {
-            let call = self.client.call_replica(
-                world.random.draw_in(0..=REPLICA_COUNT as u64 - 1) as u8,
-                &request,
-            );
-            tokio::time::timeout(Duration::from_millis(REQUEST_TIMEOUT_MS), call)
-                .await
-                .ok()
-                .flatten()
+            self.call_random_replica(&request).await
         };
         match response {
             Some(LedgerResponse::Bank(BankResponse::Job(record))) => {

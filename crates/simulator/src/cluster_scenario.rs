@@ -31,7 +31,7 @@ use crate::{
     Summary,
     faults::FaultInjector,
     scenario::{DEFAULT_TIMEOUT_MS, check_final_state, start_agents},
-    world::{SubmissionPath, World},
+    world::World,
 };
 
 const SHARD_COUNT: u16 = 3;
@@ -70,7 +70,7 @@ struct Cluster {
 ///
 /// # Panics
 /// If a promise is violated.
-pub fn run_cluster_seed(seed: u64, path: SubmissionPath, changes: Changes) -> Summary {
+pub fn run_cluster_seed(seed: u64, changes: Changes) -> Summary {
     run_in_virtual_time(async {
         let random = Random::new(seed);
         let (size, fault_phase_ms) = match changes {
@@ -78,7 +78,7 @@ pub fn run_cluster_seed(seed: u64, path: SubmissionPath, changes: Changes) -> Su
             Changes::Mixed => ((7, 1), 12_000),
         };
         let create_world =
-            |shard| World::with_size(random.lock_rng().random(), path, ShardId(shard), Some(size));
+            |shard| World::with_size(random.lock_rng().random(), ShardId(shard), Some(size));
         let worlds = Vec::from_iter((0..SHARD_COUNT).map(create_world).map(Arc::new));
         let cluster = Arc::new(Cluster {
             changes,

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{BankRequest, CallbackId, JobScan, LedgerRequest};
 use bulwark_simulation_runtime::{corrupt_bytes, run_in_virtual_time, sleep_ms};
 use bulwark_types::{
@@ -13,10 +14,7 @@ use bulwark_types::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::{
-    world::ledger_client::LedgerClient,
-    world::{SubmissionPath, World, workload::Submission},
-};
+use crate::{world::World, world::ledger_client::LedgerClient};
 
 const CORRUPTION_PROBABILITY: f64 = 0.2;
 const JOB_COUNT: usize = 40;
@@ -35,15 +33,20 @@ impl World {
 ///
 /// # Panics
 /// If a worker or a replica does.
-pub fn fuzz_seed(seed: u64, path: SubmissionPath) -> u64 {
+pub fn fuzz_seed(seed: u64) -> u64 {
     run_in_virtual_time(async {
         let world = Arc::new(World {
             is_fuzzing: true,
-            ..World::new(seed, path)
+            ..World::new(seed)
         });
         world.run_scenario(seed, send_requests(world.clone())).await;
         world.conditions.lock().corrupted_count
     })
+}
+
+/// Returns a valid submission, for the corpus of a decoder's fuzzer.
+pub fn build_sample_check() -> Arc<CheckSubmission> {
+    run_in_virtual_time(async { World::new(0).draw_job(BankId(0), 3000, None).submission })
 }
 
 async fn send_requests(world: Arc<World>) {
@@ -53,18 +56,14 @@ async fn send_requests(world: Arc<World>) {
         world: world.clone(),
         node: NodeId::Agent(bank.into()),
         process: world.count_servers(),
-        holders: bulwark_transport::HolderSelector::new(0).into(),
     };
     for _ in 0..JOB_COUNT {
         let submission = world.draw_job(bank, 3000, None).submission;
-        let job_id = submission.get_header().job_id;
-        client.send_submission(&submission, 0, 100).await;
+        let job_id = submission.header.job_id;
+        client.submit_check(&submission, 0, 100).await;
         for request in [
             BankRequest::Heartbeat(Default::default()),
-            match submission {
-                Submission::Job(job) => bulwark_ledger::testing::build_submit_request(&job),
-                Submission::Check(check) => BankRequest::SubmitCheck(check),
-            },
+            BankRequest::SubmitCheck(submission),
             BankRequest::FindSubmission {
                 submission_id: job_id,
                 route_revision: 0,

@@ -1,4 +1,4 @@
-//! P1 for batches, whose inputs are not stored: an acknowledged job with time left still gets its verdict after the
+//! P1, although no input is stored: an acknowledged job with time left still gets its verdict after the
 //! loss of its group, of any two replicas, or a restart of everything.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use crate::{
     Summary,
     scenario::check_final_state,
     slow_scenario::start_ready_agents,
-    world::{FIRST_WORKER_INDEX, SubmissionPath, World},
+    world::{FIRST_WORKER_INDEX, World},
 };
 
 const JOB_COUNT: u64 = 60;
@@ -27,7 +27,7 @@ const TIMEOUT_MS: u64 = 10_000;
 /// If a promise is violated.
 pub fn run_durability_seed(seed: u64) -> Summary {
     run_in_virtual_time(async {
-        let world = Arc::new(World::new(seed, SubmissionPath::Batches));
+        let world = Arc::new(World::new(seed));
         world
             .run_scenario(seed, run_phases(world.clone(), seed))
             .await

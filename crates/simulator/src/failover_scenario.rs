@@ -1,13 +1,13 @@
-//! P8 at the peak: checks of 60 banks fill most of each replica's link, and then the leader and every
+//! P8 at the peak: checks of 60 banks arrive over capped links, and then the leader and every
 //! group's coordinator are cut off at once.
 
 use std::{sync::Arc, time::Duration};
 
 use bulwark_messages::ledger_api::{BankRequest, BankResponse, JobState};
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
-use bulwark_types::{REPLICA_COUNT, ids::ShardId, time::Timestamp};
+use bulwark_types::{ids::ShardId, time::Timestamp};
 use futures::future::{join, join_all};
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 use tokio::time::sleep;
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     slow_scenario::{add_timing, select_workers, set_impairments, start_ready_agents},
     world::network::LinkFault,
     world::performance::Impairment,
-    world::{FIRST_WORKER_INDEX, SubmissionPath, World},
+    world::{FIRST_WORKER_INDEX, World},
 };
 
 const BANK_COUNT: u16 = 60;
@@ -39,21 +39,15 @@ pub struct FailoverReport {
     /// The median and the longest time to a result, of the jobs that arrived in each second. `None`
     /// is a job without one.
     pub latencies_ms: Vec<[Option<u64>; 2]>,
-    /// The copies of inputs that reached a replica, for each job.
-    pub copies_per_job: f64,
-    /// The largest fraction of the copies after the cut that one replica received.
-    pub max_replica_share: f64,
-    /// The leases whose jobs the leader had named before their commit.
-    pub prefetched_count: u64,
 }
 
 /// Runs `seed` on a shard of `group_count` groups.
 ///
 /// # Panics
 /// If a promise is violated.
-pub fn run_failover_seed(seed: u64, path: SubmissionPath, group_count: u16) -> FailoverReport {
+pub fn run_failover_seed(seed: u64, group_count: u16) -> FailoverReport {
     run_in_virtual_time(async {
-        let mut world = World::with_size(seed, path, ShardId(0), Some((BANK_COUNT, group_count)));
+        let mut world = World::with_size(seed, ShardId(0), Some((BANK_COUNT, group_count)));
         world.contributor_counts = BANK_COUNT.into()..=BANK_COUNT.into();
         let world = Arc::new(add_timing(world, ROUND_TRIP_MS, LOSS));
         (world.run_scenario(seed, run_phases(world.clone()))).await
@@ -75,9 +69,7 @@ async fn run_phases(world: Arc<World>) -> FailoverReport {
     }
     let jobs = (arrivals.iter().zip(agents.iter().cycle()))
         .map(|(&delay, agent)| measure_job(&world, agent, delay));
-    let (latencies, early_counts) = join(join_all(jobs), cut_off_leaders(&world)).await;
-    let counts = world.conditions.lock().input_copy_counts;
-    let late_counts = (counts.iter().zip(early_counts)).map(|(count, early)| count - early);
+    let (latencies, ()) = join(join_all(jobs), cut_off_leaders(&world)).await;
     let summarize_second = |jobs: &[(&Duration, Option<u64>)]| {
         let mut values = Vec::from_iter(jobs.iter().map(|job| job.1));
         values.sort_by_key(|value| value.unwrap_or(u64::MAX));
@@ -91,22 +83,17 @@ async fn run_phases(world: Arc<World>) -> FailoverReport {
             .chunk_by(|left, right| left.0.as_secs() == right.0.as_secs())
             .map(summarize_second)
             .collect(),
-        prefetched_count: world.leases.lock().prefetched_leases.len() as u64,
-        copies_per_job: counts.iter().sum::<u64>() as f64 / arrivals.len() as f64,
-        max_replica_share: late_counts.clone().max().unwrap_or(0) as f64
-            / late_counts.sum::<u64>() as f64,
     }
 }
 
-/// Returns the copies that each replica had received before the cut.
-async fn cut_off_leaders(world: &World) -> [u64; REPLICA_COUNT] {
+async fn cut_off_leaders(world: &World) {
     sleep_ms(HEALTHY_PHASE_MS).await;
     let mut processes = select_workers(world, |status| status.is_coordinator);
     processes.push(world.find_leader().expect("the shard has a leader"));
     tracing::info!(?processes, "fault");
     let mut conditions = world.conditions.lock();
     for process in processes {
-        for other in 0..world.count_hosts() {
+        for other in 0..world.count_processes() {
             let fault = (
                 LinkFault::Hold,
                 Timestamp(world.get_true_time().0 + 3_600_000),
@@ -114,18 +101,14 @@ async fn cut_off_leaders(world: &World) -> [u64; REPLICA_COUNT] {
             (conditions.link_faults).extend([((process, other), fault), ((other, process), fault)]);
         }
     }
-    conditions.input_copy_counts
 }
 
 /// Submits a job after `delay`, and returns the time until its agent has the result.
 async fn measure_job(world: &World, agent: &Agent, delay: Duration) -> Option<u64> {
     sleep(delay).await;
     world.conditions.lock().restart_message_limit();
-    let groups = world.topology.groups.keys().copied();
-    let mut candidates = groups.choose_multiple(&mut *world.random.lock_rng(), 2);
-    candidates.rotate_left(world.random.draw_in(0..=1) as usize);
-    let job = world.draw_job(agent.bank, DEFAULT_TIMEOUT_MS, Some(candidates));
-    let (job_id, started_at) = (job.submission.get_header().job_id, world.get_true_time());
+    let job = world.draw_job(agent.bank, DEFAULT_TIMEOUT_MS, None);
+    let (job_id, started_at) = (job.submission.header.job_id, world.get_true_time());
     agent.submit_once(job).await.then_some(())?;
     loop {
         let request = BankRequest::GetJob {

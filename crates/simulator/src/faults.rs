@@ -156,10 +156,10 @@ impl FaultInjector {
         join(faults, self.inject_agent_faults(duration_ms)).await;
     }
 
-    /// In half of the runs with batches, starts faults of the submitters' and the usual contributors' agents.
+    /// In half of the runs, starts faults of the submitters' and the usual contributors' agents.
     async fn inject_agent_faults(&self, duration_ms: u64) {
         let (world, random) = (&self.world, &self.world.random);
-        if world.agents.is_empty() || random.draw_bool(0.5) {
+        if random.draw_bool(0.5) {
             return;
         }
         let is_involved = |&process: &ProcessIndex| {
@@ -187,7 +187,7 @@ impl FaultInjector {
     pub fn end_faults(&self) {
         let world = &self.world;
         world.clock_offsets_ms.lock().clear();
-        for disk in world.disks.iter().chain(&world.input_disks) {
+        for disk in &world.disks {
             disk.state.lock().max_latency_ms = DISK_LATENCY_MS;
         }
         for process in 0..world.count_processes() {
@@ -250,7 +250,8 @@ impl FaultInjector {
                 .link_faults
                 .insert(link, (fault, world.get_true_time().add_ms(duration_ms)))
         };
-        let links = (0..world.count_hosts()).flat_map(|other| [(target, other), (other, target)]);
+        let links =
+            (0..world.count_processes()).flat_map(|other| [(target, other), (other, target)]);
         match action {
             Action::Isolate => {
                 let fault = random.pick_from(&[LinkFault::Drop, LinkFault::Hold]);
@@ -308,11 +309,8 @@ impl FaultInjector {
     }
 
     async fn slow_disk(&self, replica: ProcessIndex, duration_ms: u64) {
-        let set_latency = |max_latency_ms| {
-            for directory in self.world.get_directories(replica) {
-                directory.state.lock().max_latency_ms = max_latency_ms;
-            }
-        };
+        let disk = &self.world.disks[usize::from(replica)];
+        let set_latency = |max_latency_ms| disk.state.lock().max_latency_ms = max_latency_ms;
         set_latency(self.world.random.pick_from(&[30, 300]));
         sleep_ms(duration_ms).await;
         set_latency(DISK_LATENCY_MS);

@@ -7,8 +7,8 @@ use std::{
 };
 
 use bulwark_simulator::{
-    Changes, OverloadConditions, SlowConditions, SubmissionPath, Summary, fuzz_seed,
-    run_cluster_seed, run_durability_seed, run_failover_seed, run_outage_seed, run_overload_seed,
+    Changes, OverloadConditions, SlowConditions, Summary, fuzz_seed, run_cluster_seed,
+    run_durability_seed, run_failover_seed, run_outage_seed, run_overload_seed, run_pause_seed,
     run_seed, run_slow_seed,
 };
 use clap::Parser;
@@ -29,9 +29,6 @@ struct Arguments {
     /// Continue after a seed fails.
     #[arg(long)]
     keep_going: bool,
-    /// Submit through batches.
-    #[arg(long)]
-    batches: bool,
     /// Deliver corrupted messages and look for panics, instead of checking promises under faults.
     #[arg(long, group = "scenario")]
     fuzz: bool,
@@ -39,8 +36,11 @@ struct Arguments {
     #[arg(long, group = "scenario")]
     outages: bool,
     /// Check that saved jobs survive the loss of a group, of two replicas, or a restart of everything.
-    #[arg(long, group = "scenario", requires = "batches")]
+    #[arg(long, group = "scenario")]
     durability: bool,
+    /// Check that a paused leader, coordinator or member wastes at most 2% of the triples.
+    #[arg(long, group = "scenario")]
+    pauses: bool,
     /// Check P8 with slow links and slow members, instead of the promises under faults.
     #[arg(long, group = "scenario")]
     slow: bool,
@@ -66,35 +66,31 @@ struct Totals {
 }
 
 fn run_scenario(arguments: Arguments, seed: u64) -> Summary {
-    let path = if arguments.batches {
-        SubmissionPath::Batches
-    } else {
-        SubmissionPath::Jobs
-    };
     match arguments {
         Arguments { fuzz: true, .. } => Summary {
-            message_count: fuzz_seed(seed, path),
+            message_count: fuzz_seed(seed),
             ..Summary::default()
         },
-        Arguments { outages: true, .. } => run_outage_seed(seed, path),
+        Arguments { outages: true, .. } => run_outage_seed(seed),
         Arguments {
             durability: true, ..
         } => run_durability_seed(seed),
-        Arguments { slow: true, .. } => run_slow_seed(seed, path, SlowConditions::select(seed)),
+        Arguments { pauses: true, .. } => run_pause_seed(seed),
+        Arguments { slow: true, .. } => run_slow_seed(seed, SlowConditions::select(seed)),
         Arguments { overload: true, .. } => {
-            run_overload_seed(seed, path, OverloadConditions::select(seed))
+            run_overload_seed(seed, OverloadConditions::select(seed))
         }
-        Arguments { growth: true, .. } => run_cluster_seed(seed, path, Changes::Growth),
-        Arguments { mixed: true, .. } => run_cluster_seed(seed, path, Changes::Mixed),
+        Arguments { growth: true, .. } => run_cluster_seed(seed, Changes::Growth),
+        Arguments { mixed: true, .. } => run_cluster_seed(seed, Changes::Mixed),
         Arguments {
             failover: Some(group_count),
             ..
         } => {
-            let report = run_failover_seed(seed, path, group_count);
+            let report = run_failover_seed(seed, group_count);
             println!("seed {seed}: {report:?}");
             report.summary
         }
-        _ => run_seed(seed, path),
+        _ => run_seed(seed),
     }
 }
 

@@ -2,18 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_admission::{CreditPool, compute_job_cost};
-use bulwark_messages::{
-    heartbeat::Heartbeat,
-    ledger_api::{BankRequest, BankResponse, JobState},
-};
+use bulwark_messages::ledger_api::{BankRequest, BankResponse, JobState};
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
 use futures::{
     FutureExt,
     future::{join, join_all},
 };
 use rand::Rng;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{
     Summary,
@@ -21,7 +17,7 @@ use crate::{
     scenario::{DEFAULT_TIMEOUT_MS, check_final_state},
     slow_scenario::{add_timing, select_workers, set_impairments, start_ready_agents},
     world::performance::Impairment,
-    world::{FIRST_WORKER_INDEX, SubmissionPath, World},
+    world::{FIRST_WORKER_INDEX, World},
 };
 
 const ROUND_TRIP_MS: u64 = 10;
@@ -39,7 +35,7 @@ const CLOSED_LOOP_JOB_COUNT: usize = 16;
 /// What limits the shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bottleneck {
-    /// Every replica's link, which carries the inputs.
+    /// Every replica's link, which carries the calls for inputs.
     LedgerLinks,
     /// The same, with a capacity near the design's peak.
     FastLedgerLinks,
@@ -89,17 +85,13 @@ impl OverloadConditions {
 /// # Panics
 /// If a promise is violated, a job expires, the goodput is below 90% of the capacity, or
 /// the bank within its fair share is refused.
-pub fn run_overload_seed(
-    seed: u64,
-    path: SubmissionPath,
-    conditions: OverloadConditions,
-) -> Summary {
+pub fn run_overload_seed(seed: u64, conditions: OverloadConditions) -> Summary {
     let capacity = run_in_virtual_time(async {
-        let world = Arc::new(create_world(seed, path));
+        let world = Arc::new(create_world(seed));
         (world.run_scenario(seed, measure_capacity(world.clone(), conditions.bottleneck))).await
     });
     run_in_virtual_time(async {
-        let world = Arc::new(create_world(seed, path));
+        let world = Arc::new(create_world(seed));
         (world.run_scenario(seed, run_overload(world.clone(), conditions, capacity))).await
     })
 }
@@ -108,12 +100,7 @@ pub fn run_overload_seed(
 ///
 /// # Panics
 /// If a member is found slow.
-pub fn run_uniform_overload_seed(
-    seed: u64,
-    path: SubmissionPath,
-    impairment: Impairment,
-    jobs_per_second: f64,
-) {
+pub fn run_uniform_overload_seed(seed: u64, impairment: Impairment, jobs_per_second: f64) {
     let run_load = move |world: Arc<World>| async move {
         let agent = start_ready_agents(&world).await.remove(0);
         set_impairments(&world, &select_workers(&world, |_| true), Some(impairment));
@@ -130,13 +117,13 @@ pub fn run_uniform_overload_seed(
         }
     };
     run_in_virtual_time(async {
-        let world = Arc::new(create_world(seed, path));
+        let world = Arc::new(create_world(seed));
         world.run_scenario(seed, run_load(world.clone())).await
     })
 }
 
-fn create_world(seed: u64, path: SubmissionPath) -> World {
-    let mut world = add_timing(World::new(seed, path), ROUND_TRIP_MS, 0.0);
+fn create_world(seed: u64) -> World {
+    let mut world = add_timing(World::new(seed), ROUND_TRIP_MS, 0.0);
     if let Some(config) = &mut world.worker_config {
         config.pool_block_count = POOL_JOB_COUNT * world.policy.count_blocks();
     }
@@ -192,7 +179,7 @@ async fn measure_capacity(world: Arc<World>, bottleneck: Bottleneck) -> f64 {
         world.scheduler.spawn_task(None, async move {
             loop {
                 let job = job_world.draw_job(agent.bank, DEFAULT_TIMEOUT_MS, None);
-                let job_id = job.submission.get_header().job_id;
+                let job_id = job.submission.header.job_id;
                 agent.submit_once(job).await;
                 let request = BankRequest::GetJob {
                     job_id,
@@ -246,10 +233,6 @@ async fn run_overload(world: Arc<World>, conditions: OverloadConditions, capacit
 /// Offers Poisson arrivals at `jobs_per_second` for the whole run, and returns how many were not
 /// saved.
 async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeout_ms: u64) -> u64 {
-    let pool = Arc::new(CreditPool::default());
-    if world.path == SubmissionPath::Jobs {
-        (world.scheduler).spawn_task(None, send_heartbeats(agent.clone(), pool.clone()));
-    }
     let mut delays = Vec::new();
     let mut seconds = 0.0;
     while seconds * 1000.0 < DURATION_MS as f64 {
@@ -258,38 +241,8 @@ async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeo
     }
     let submit_job = async |delay: Duration| {
         sleep(delay).await;
-        if world.path == SubmissionPath::Batches {
-            return !agent
-                .submit_once(world.draw_job(agent.bank, timeout_ms, None))
-                .await;
-        }
-        let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        let cost = compute_job_cost(world.policy.count_blocks(), 2);
-        let Ok(mut credit) = pool.acquire_credit(cost, deadline).await else {
-            return true;
-        };
-        let remaining_ms = (deadline - Instant::now()).as_millis() as u64;
-        let is_saved = agent
-            .submit_once(world.draw_job(agent.bank, remaining_ms, None))
-            .await;
-        credit.release(is_saved);
-        !is_saved
+        !(agent.submit_once(world.draw_job(agent.bank, timeout_ms, None))).await
     };
     let refusals = join_all(delays.into_iter().map(submit_job)).await;
     refusals.into_iter().map(u64::from).sum()
-}
-
-async fn send_heartbeats(agent: Agent, pool: Arc<CreditPool>) {
-    loop {
-        let heartbeat = Heartbeat {
-            demand: pool.take_demand(),
-            ..Heartbeat::default()
-        };
-        if let Some(BankResponse::Heartbeat(response)) =
-            agent.request(BankRequest::Heartbeat(heartbeat)).await
-        {
-            tracing::debug!(bank = %agent.bank, ?heartbeat.demand, ?response.credits, "heartbeat");
-            pool.replace_credits(response.credits);
-        }
-    }
 }

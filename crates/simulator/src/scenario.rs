@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bulwark_messages::ledger_api::{BankRequest, BankResponse};
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
+use bulwark_types::ids::GroupId;
 use futures::future::{join_all, join3};
 
 use crate::{
     Summary,
     agents::Agent,
     faults::FaultInjector,
-    world::{AGENT_COUNT, SubmissionPath, World},
+    world::{AGENT_COUNT, World},
 };
 
 const FAULT_PHASE_MS: u64 = 4000;
@@ -25,11 +26,11 @@ const FINAL_JOB_INTERVAL_MS: u64 = 100;
 ///
 /// # Panics
 /// If a promise is violated.
-pub fn run_seed(seed: u64, path: SubmissionPath) -> Summary {
+pub fn run_seed(seed: u64) -> Summary {
     run_in_virtual_time(async {
         let world = Arc::new(World {
             has_frequent_borrowers: true,
-            ..World::new(seed, path)
+            ..World::new(seed)
         });
         world.run_scenario(seed, run_phases(world.clone())).await
     })
@@ -113,7 +114,21 @@ async fn submit_random_jobs(world: &World, agents: &[Agent], is_tolerated: bool)
     join_all((0..random.draw_in(20..=100)).map(submit_later)).await;
 }
 
-/// Each job has one candidate, so that a healthy group cannot hide a stuck one.
+/// Returns the first of `agents` from `index` on whose bank operates no member of `group`, and so may use it.
+pub fn get_permitted_agent(agents: &[Agent], index: usize, group: GroupId) -> &Agent {
+    let members = &agents[0].client.world.topology.groups[&group].members;
+    let is_permitted = |agent: &&Agent| members.iter().all(|member| member.operator != agent.bank);
+    let mut candidates = agents
+        .iter()
+        .cycle()
+        .skip(index % agents.len())
+        .take(agents.len());
+    candidates
+        .find(is_permitted)
+        .expect("two submitters operate no worker")
+}
+
+/// Each job can use only one group, so that a healthy group cannot hide a stuck one.
 async fn submit_final_jobs(world: &World, agents: &[Agent]) {
     // A long final phase is most of a seed's cost, and finds only failures to generate triples.
     let job_count = if world.random.draw_bool(0.25) {
@@ -123,12 +138,8 @@ async fn submit_final_jobs(world: &World, agents: &[Agent]) {
     };
     let submit_later = async |(group, index): (_, u64)| {
         sleep_ms(index * FINAL_JOB_INTERVAL_MS).await;
-        // With batches, the last agent cannot use the group that its bank operates.
-        let agent_count = agents.len() - usize::from(world.path == SubmissionPath::Batches);
-        let agent = agents[index as usize % agent_count].clone();
-        let is_admitted = agent
-            .run_job(DEFAULT_TIMEOUT_MS, Some(vec![group]), true)
-            .await;
+        let agent = get_permitted_agent(agents, index as usize, group).clone();
+        let is_admitted = agent.run_job(DEFAULT_TIMEOUT_MS, Some(group), true).await;
         assert!(
             is_admitted,
             "liveness: group {group} refused job {index} after recovery"
@@ -171,11 +182,15 @@ pub async fn check_final_state(world: &World, agents: &[Agent]) -> Summary {
     let (leases, conditions) = (world.leases.lock(), world.conditions.lock());
     let mut digest = [0; 8];
     conditions.trace.finalize_xof().fill(&mut digest);
+    let summary = world.jobs.lock().check_results(&leases, settings);
     Summary {
         lease_count: leases.count_leases(),
+        consumed_block_count: leases.count_started_blocks(),
+        needed_block_count: (summary.succeeded_count + summary.failed_count)
+            * world.policy.count_blocks(),
         message_count: conditions.message_count,
         duration_ms: world.started_at.elapsed().as_millis() as u64,
         trace_digest: u64::from_le_bytes(digest),
-        ..world.jobs.lock().check_results(&leases, settings)
+        ..summary
     }
 }

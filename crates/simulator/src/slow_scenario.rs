@@ -19,9 +19,9 @@ use futures::future::join;
 use crate::{
     Summary,
     agents::Agent,
-    scenario::{DEFAULT_TIMEOUT_MS, check_final_state, start_agents},
+    scenario::{DEFAULT_TIMEOUT_MS, check_final_state, get_permitted_agent, start_agents},
     world::performance::{Impairment, PerformanceModel},
-    world::{SubmissionPath, World, get_worker_index},
+    world::{World, get_worker_index},
 };
 
 /// The mean time between two jobs of one group.
@@ -100,13 +100,9 @@ impl SlowConditions {
 /// # Panics
 /// If a promise is violated, a job is refused, a slow worker keeps or regains its seat or role, a
 /// recovered member stays out, or a uniform network changes a committee.
-pub fn run_slow_seed(seed: u64, path: SubmissionPath, conditions: SlowConditions) -> Summary {
+pub fn run_slow_seed(seed: u64, conditions: SlowConditions) -> Summary {
     run_in_virtual_time(async {
-        let world = add_timing(
-            World::new(seed, path),
-            conditions.round_trip_ms,
-            conditions.loss,
-        );
+        let world = add_timing(World::new(seed), conditions.round_trip_ms, conditions.loss);
         let world = Arc::new(world);
         (world.run_scenario(seed, run_phases(world.clone(), conditions))).await
     })
@@ -158,20 +154,19 @@ async fn run_phases(world: Arc<World>, conditions: SlowConditions) -> Summary {
     check_final_state(&world, &agents).await
 }
 
-/// Each job has one candidate, so that a healthy group cannot hide a slow one. With batches, the leader
-/// spreads the same load over the groups.
-async fn submit_jobs(world: &World, agents: &[Agent], is_finished: &AtomicBool) {
+/// Each job can use only one group, so that a healthy group cannot hide a slow one.
+pub async fn submit_jobs(world: &World, agents: &[Agent], is_finished: &AtomicBool) {
     let running_count = Arc::new(AtomicUsize::new(0));
-    let mut agents = agents.iter().cycle();
+    let mut indexes = 0..;
     while !is_finished.load(Ordering::Relaxed) {
-        for (&group, agent) in world.topology.groups.keys().zip(&mut agents) {
+        for (&group, index) in world.topology.groups.keys().zip(&mut indexes) {
+            let agent = get_permitted_agent(agents, index, group);
             let (agent, running_count) = (agent.clone(), running_count.clone());
-            let candidates = (world.path == SubmissionPath::Jobs).then(|| vec![group]);
             let delay_ms = world.random.draw_in(0..=10 * JOB_INTERVAL_MS);
             running_count.fetch_add(1, Ordering::Relaxed);
             world.scheduler.spawn_task(None, async move {
                 sleep_ms(delay_ms).await;
-                let is_admitted = agent.run_job(DEFAULT_TIMEOUT_MS, candidates, true);
+                let is_admitted = agent.run_job(DEFAULT_TIMEOUT_MS, Some(group), true);
                 assert!(is_admitted.await, "P8: group {group} refused a job");
                 running_count.fetch_sub(1, Ordering::Relaxed);
             });

@@ -19,6 +19,10 @@ pub struct Summary {
     pub recovery_count: u64,
     /// Leases that reached a worker.
     pub lease_count: u64,
+    /// The triple blocks of all started leases, committed or not. A pause's run adds the discarded stock.
+    pub consumed_block_count: u64,
+    /// The triple blocks that the signed results needed.
+    pub needed_block_count: u64,
     /// Messages on the network.
     pub message_count: u64,
     /// Virtual time.
@@ -36,6 +40,8 @@ impl AddAssign for Summary {
         self.lost_count += other.lost_count;
         self.recovery_count += other.recovery_count;
         self.lease_count += other.lease_count;
+        self.consumed_block_count += other.consumed_block_count;
+        self.needed_block_count += other.needed_block_count;
         self.message_count += other.message_count;
         self.duration_ms += other.duration_ms;
         self.trace_digest ^= other.trace_digest;

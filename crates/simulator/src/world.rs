@@ -1,7 +1,6 @@
 //! The state of one simulation, and its parts.
 
 pub mod agent_hosts;
-pub mod batch_checker;
 pub mod job_checker;
 pub mod lease_checker;
 pub mod ledger_client;
@@ -47,17 +46,7 @@ pub const AGENT_COUNT: u8 = 3;
 /// How long the scenario waits for anything that must happen.
 const LIVENESS_TIMEOUT_MS: u64 = 30_000;
 
-/// How a check reaches its group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SubmissionPath {
-    /// Its submitter stores the sealed inputs in the ledger.
-    Jobs,
-    /// The leader collects it in a batch.
-    Batches,
-}
-
 pub struct World {
-    pub path: SubmissionPath,
     pub scheduler: Arc<Scheduler>,
     pub random: Random,
     pub shard: ShardId,
@@ -73,17 +62,14 @@ pub struct World {
     pub worker_config: Option<WorkerConfig>,
     /// The contributors of a random job.
     pub contributor_counts: RangeInclusive<u64>,
-    /// Whether random jobs of batches can exhaust a query budget.
+    /// Whether random jobs can exhaust a query budget.
     pub has_frequent_borrowers: bool,
     pub cluster: Mutex<TestCluster>,
     pub conditions: Mutex<Conditions>,
     pub clock_offsets_ms: Mutex<BTreeMap<ProcessIndex, i64>>,
     pub disks: Vec<SimulatedDisk>,
-    /// The directories of the replicas' input stores.
-    pub input_disks: Vec<SimulatedDisk>,
     pub replicas: Vec<Mutex<ReplicaHost>>,
     pub workers: Vec<WorkerHost>,
-    /// Empty without batches, whose inputs the workload seals.
     pub agents: Vec<AgentHost>,
     pub books: Mutex<Books>,
     /// When the banks stop using a seed table that its group no longer reports.
@@ -100,31 +86,24 @@ pub fn get_worker_index(worker: WorkerId) -> ProcessIndex {
 }
 
 impl World {
-    pub fn new(seed: u64, path: SubmissionPath) -> Self {
-        Self::with_size(seed, path, ShardId(0), None)
+    pub fn new(seed: u64) -> Self {
+        Self::with_size(seed, ShardId(0), None)
     }
 
     /// `size` is the number of banks and of groups. By default each of two or three groups has five banks.
-    /// With batches, two more banks operate no worker, and two banks have a second agent.
-    pub fn with_size(
-        seed: u64,
-        path: SubmissionPath,
-        shard: ShardId,
-        size: Option<(u16, u16)>,
-    ) -> Self {
-        let (random, has_batches) = (Random::new(seed), path == SubmissionPath::Batches);
+    /// Two more banks operate no worker, and two banks have a second agent.
+    pub fn with_size(seed: u64, shard: ShardId, size: Option<(u16, u16)>) -> Self {
+        let random = Random::new(seed);
         let group_count = random.draw_in(2..=3) as u16;
-        let (bank_count, group_count) = size.unwrap_or((
-            group_count * GROUP_SIZE as u16 + 2 * u16::from(has_batches),
-            group_count,
-        ));
+        let (bank_count, group_count) =
+            size.unwrap_or((group_count * GROUP_SIZE as u16 + 2, group_count));
         let mut cluster = TestCluster::new(bank_count, group_count, &mut *random.lock_rng());
         let topology = &mut cluster.topology;
         topology.shards = [(shard, topology.shards[&ShardId(0)].clone())].into();
         (topology.groups.values_mut()).for_each(|entry| entry.shard = shard);
         pin_replica_keys(topology);
         for (bank, entry) in &mut topology.banks {
-            if has_batches && size.is_none() && [1, bank_count - 1].contains(&bank.0) {
+            if size.is_none() && [1, bank_count - 1].contains(&bank.0) {
                 entry.further_endpoints.push(entry.endpoint.clone());
             }
         }
@@ -144,16 +123,9 @@ impl World {
                 member,
             })
         });
-        let create_disks =
-            || Vec::from_iter((0..REPLICA_COUNT).map(|_| SimulatedDisk::new(random.clone())));
-        let disks = create_disks();
+        let disks = Vec::from_iter((0..REPLICA_COUNT).map(|_| SimulatedDisk::new(random.clone())));
         Self {
-            path,
-            agents: if has_batches {
-                create_agent_hosts(&cluster)
-            } else {
-                Vec::new()
-            },
+            agents: create_agent_hosts(&cluster),
             books: Mutex::default(),
             leases: LeaseChecker::new(disks.clone()).into(),
             scheduler: Arc::default(),
@@ -173,7 +145,6 @@ impl World {
             conditions: Conditions::draw(&random).into(),
             clock_offsets_ms: Mutex::default(),
             disks,
-            input_disks: create_disks(),
             replicas: (0..REPLICA_COUNT).map(|_| Mutex::default()).collect(),
             workers: workers.map(WorkerHost::new).collect(),
             table_id_expiries: Mutex::default(),
@@ -223,28 +194,19 @@ impl World {
         FIRST_WORKER_INDEX + self.workers.len() as u8
     }
 
-    /// Returns the number of replicas, workers and agents that run production code.
+    /// Returns the number of replicas, workers and agents.
     pub fn count_processes(&self) -> u8 {
         self.count_servers() + self.agents.len() as u8
     }
 
-    /// Returns the number of the network's endpoints.
-    pub fn count_hosts(&self) -> u8 {
-        self.count_processes()
-            .max(self.count_servers() + AGENT_COUNT)
-    }
-
-    /// Returns the submitter with `index`. A leader avoids the group that a row's submitter operates, so with
-    /// batches only the last submitter is an operator, if enough banks are none.
+    /// Returns the submitter with `index`. A leader avoids the group that a row's submitter operates, so
+    /// only the last submitter is an operator, if enough banks are none.
     pub fn get_submitter(&self, index: u8) -> BankId {
         let group_count = self.topology.groups.len();
         let bank = BankId((GROUP_SIZE * group_count) as u16 + u16::from(index));
         let is_free =
             group_count > 1 && index + 1 < AGENT_COUNT && self.topology.banks.contains_key(&bank);
-        match self.path {
-            SubmissionPath::Batches if is_free => bank,
-            _ => BankId(index.into()),
-        }
+        if is_free { bank } else { BankId(index.into()) }
     }
 
     pub fn get_worker(&self, process: ProcessIndex) -> &WorkerHost {

@@ -1,21 +1,15 @@
 //! Seeded fuzzing: no input makes a decoder or a handler panic, loop or allocate without bound.
 
-use bulwark_ledger::{
-    command::Command,
-    testing::{build_job, build_submit_request},
-};
+use bulwark_ledger::command::Command;
 use bulwark_messages::{
-    agent_api::{AgentRequest, ContributionReply},
-    ledger_api::{LedgerRequest, LedgerResponse},
+    agent_api::AgentRequest,
+    batch_api::{CollectionRequest, CollectionResponse, MemberMessage},
+    ledger_api::{BankRequest, LedgerRequest, LedgerResponse},
 };
 use bulwark_simulation_runtime::{Random, corrupt_bytes};
-use bulwark_simulator::{SubmissionPath, fuzz_seed};
+use bulwark_simulator::{build_sample_check, fuzz_seed};
 use bulwark_transport::frame::{Frame, FrameKind};
-use bulwark_types::{
-    ids::{BankId, GroupId},
-    time::Timestamp,
-    wire,
-};
+use bulwark_types::{ids::BankId, wire};
 use bulwark_worker::Message;
 use futures::FutureExt;
 
@@ -24,7 +18,7 @@ const MAX_FRAME_LENGTH: usize = 1 << 20;
 const MAX_DECODER_BYTES: u64 = 4 << 20;
 
 /// Returns which decoders accept `bytes`.
-fn run_decoders(bytes: &[u8]) -> [bool; 7] {
+fn run_decoders(bytes: &[u8]) -> [bool; 9] {
     let frame = Frame::read(&mut &*bytes, MAX_FRAME_LENGTH).now_or_never();
     [
         frame.expect("a slice is always ready").is_ok(),
@@ -32,7 +26,9 @@ fn run_decoders(bytes: &[u8]) -> [bool; 7] {
         wire::decode::<LedgerRequest>(bytes).is_ok(),
         wire::decode::<LedgerResponse>(bytes).is_ok(),
         wire::decode::<AgentRequest>(bytes).is_ok(),
-        wire::decode::<ContributionReply>(bytes).is_ok(),
+        wire::decode::<CollectionRequest>(bytes).is_ok(),
+        wire::decode::<CollectionResponse>(bytes).is_ok(),
+        wire::decode::<MemberMessage>(bytes).is_ok(),
         Command::decode(bytes).is_ok(),
     ]
 }
@@ -41,13 +37,13 @@ fn run_decoders(bytes: &[u8]) -> [bool; 7] {
 #[test]
 fn decoders_allocate_little_for_any_input() {
     let random = Random::new(1);
-    let job = build_job(1, BankId(0), &[GroupId(0)], Timestamp(1), 4);
-    let frame = Frame::new(FrameKind::Message, 0, wire::encode(&job));
+    let check = build_sample_check();
+    let frame = Frame::new(FrameKind::Message, 0, wire::encode(&check));
     let mut corpus = vec![
         [&frame.encode_header()[..], &frame.payload].concat(),
         wire::encode(&LedgerRequest::Bank(
             Default::default(),
-            build_submit_request(&job),
+            BankRequest::SubmitCheck(check),
         ))
         .into(),
         Command::AcknowledgeCallbacks {
@@ -58,7 +54,7 @@ fn decoders_allocate_little_for_any_input() {
         .into(),
     ];
     corpus.extend((1..200).map(|length| vec![0; length]));
-    let mut accepted_counts = [0; 7];
+    let mut accepted_counts = [0; 9];
     for _ in 0..300_000 {
         let bytes = corrupt_bytes(
             &random,
@@ -83,9 +79,8 @@ fn decoders_allocate_little_for_any_input() {
 #[test]
 fn handlers_survive_corrupted_messages() {
     for seed in 0..8 {
-        let allocations = allocation_counter::measure(|| {
-            assert!(fuzz_seed(seed, SubmissionPath::Jobs) > 100, "seed {seed}")
-        });
+        let allocations =
+            allocation_counter::measure(|| assert!(fuzz_seed(seed) > 100, "seed {seed}"));
         assert!(
             allocations.bytes_max < 1 << 30,
             "seed {seed}: {allocations:?}"

@@ -1,13 +1,13 @@
 //! The quick subset of seeds. The `bulwark-simulator` binary runs more.
 
-use bulwark_simulator::{SubmissionPath, Summary, run_seed};
+use bulwark_simulator::{Summary, run_seed};
 
 #[test]
 fn promises_hold_and_every_outcome_occurs() {
     let mut total = Summary::default();
     for seed in 0..24 {
         println!("seed {seed}");
-        total += run_seed(seed, SubmissionPath::Jobs);
+        total += run_seed(seed);
     }
     let counts = [
         total.succeeded_count,
@@ -21,10 +21,6 @@ fn promises_hold_and_every_outcome_occurs() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 100..106 {
-        assert_eq!(
-            run_seed(seed, SubmissionPath::Jobs),
-            run_seed(seed, SubmissionPath::Jobs),
-            "seed {seed}"
-        );
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
     }
 }

@@ -1,7 +1,7 @@
 //! P8 with slow links and slow members. `bulwark-simulator --slow` runs more seeds and combinations.
 
 use bulwark_simulator::{
-    Impairment, SlowConditions, SubmissionPath, Target, run_slow_seed, run_uniform_overload_seed,
+    Impairment, SlowConditions, Target, run_slow_seed, run_uniform_overload_seed,
 };
 
 fn run_conditions(round_trip_ms: u64, loss: f64, fault: Option<(Target, Impairment)>) {
@@ -10,7 +10,7 @@ fn run_conditions(round_trip_ms: u64, loss: f64, fault: Option<(Target, Impairme
         loss,
         fault,
     };
-    let summary = run_slow_seed(0, SubmissionPath::Jobs, conditions);
+    let summary = run_slow_seed(0, conditions);
     assert_eq!((summary.expired_count, summary.refused_count), (0, 0));
     assert!(summary.succeeded_count > 400, "{summary:?}");
 }
@@ -84,7 +84,7 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
     };
     for seed in 0..20 {
         println!("seed {seed}");
-        run_slow_seed(seed, SubmissionPath::Jobs, conditions);
+        run_slow_seed(seed, conditions);
     }
 }
 
@@ -94,11 +94,6 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
 fn uniformly_full_links_evict_nobody() {
     for mbit_per_second in [40.0, 30.0, 20.0, 35.0, 45.0, 50.0] {
         println!("{mbit_per_second} Mbit/s");
-        run_uniform_overload_seed(
-            0,
-            SubmissionPath::Jobs,
-            Impairment::FairCap(mbit_per_second),
-            100.0,
-        );
+        run_uniform_overload_seed(0, Impairment::FairCap(mbit_per_second), 100.0);
     }
 }

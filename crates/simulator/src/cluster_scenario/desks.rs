@@ -294,7 +294,7 @@ impl Desk<'_> {
         (self.records.offer_record(&cluster.draw_record())).expect("the records form a chain");
         let must_finish = cluster.is_tolerated || cluster.is_healthy.load(Ordering::Relaxed);
         let job = agent.track_job(world.draw_consortium_job(&check), must_finish);
-        let header = job.get_header();
+        let header = &job.header;
         (cluster
             .keys
             .lock()
@@ -303,7 +303,7 @@ impl Desk<'_> {
             .attempted_ids)
             .insert(header.job_id);
         let min_version = cluster.get_recovered_version(header.job_id);
-        let submission = (agent.client).send_submission(&job, route.revision, REQUEST_TIMEOUT_MS);
+        let submission = (agent.client).submit_check(&job, route.revision, REQUEST_TIMEOUT_MS);
         let response = match submission.await.0? {
             LedgerResponse::Bank(response) => response,
             LedgerResponse::Rejected(reason) => {

@@ -19,11 +19,11 @@ use bulwark_messages::{
 use bulwark_sealing::testing::TestCluster;
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
 use bulwark_submitter::Submitter;
-use bulwark_transport::{HolderSelector, RecordStore};
+use bulwark_transport::RecordStore;
 use bulwark_types::{
     GROUP_SIZE,
     batch::{BatchHeader, BatchInput, BatchPolicy, HashedInput},
-    borrower_id::BorrowerId,
+    borrower_id::PositionQuery,
     ids::{AgentId, BankId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
     time::Timestamp,
@@ -114,7 +114,6 @@ impl World {
                 world: self.clone(),
                 node: NodeId::Agent(host.id),
                 process: index,
-                holders: HolderSelector::new(0).into(),
                 records: RecordStore::new(self.first_record.clone()),
             },
             contributor: Contributor::new(host.id.bank, None),
@@ -131,6 +130,10 @@ impl World {
         agent: AgentId,
         request: Bytes,
     ) -> BoxFuture<'static, Option<Bytes>> {
+        // A corrupted `FetchInput` can name any agent.
+        if self.agents.iter().all(|host| host.id != agent) {
+            return Box::pin(std::future::ready(None));
+        }
         let to = self.get_agent_index(agent);
         self.call_process(from, to, request, move |world, request| {
             let process = world.get_agent(to).process.lock().clone()?;
@@ -304,14 +307,16 @@ impl Host for Process {
 
     async fn look_up_positions(
         &self,
-        borrower_ids: &[&BorrowerId],
-        _: ShardId,
+        rows: &[PositionQuery<'_>],
+        _: &PositionRequest,
     ) -> Result<Positions, Refusal> {
         let (books, bank) = (self.get_world().books.lock(), self.get_host().id.bank);
-        let amounts = (borrower_ids.iter()).map(|id| books.get_position(id.as_submitted(), bank));
+        let amounts =
+            (rows.iter()).map(|row| books.get_position(row.applicants[0].as_submitted(), bank));
         Ok(Positions {
             amounts: Vec::from_iter(amounts).into(),
             book_claim: None,
+            hold_epoch: 0,
         })
     }
 

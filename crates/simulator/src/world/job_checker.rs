@@ -16,7 +16,7 @@ use crate::{
     Summary,
     world::lease_checker::LeaseChecker,
     world::opening_checker::record_unique,
-    world::workload::{InputDefect, Submission, TestJob},
+    world::workload::{InputDefect, TestJob},
 };
 
 /// How far a job has come, as far as any response has shown.
@@ -46,13 +46,19 @@ pub struct RequestStart {
     progress: Progress,
 }
 
+impl RequestStart {
+    pub fn is_job_saved(&self) -> bool {
+        self.progress != Progress::Absent
+    }
+}
+
 struct TrackedJob {
     test_job: TestJob,
     /// Whether only tolerated faults occur during the job's life.
     must_finish: bool,
     progress: Progress,
     terminal_state: Option<JobState>,
-    /// That of the last lease, with batches.
+    /// That of the last lease.
     terminal_header: Option<JobHeader>,
     is_refused: bool,
     /// When a response first showed the job.
@@ -79,10 +85,6 @@ impl JobChecker {
             .unwrap_or_else(|| panic!("P2: job {job_id} was never submitted"))
     }
 
-    pub fn has_job(&self, job_id: JobId) -> bool {
-        self.jobs.contains_key(&job_id)
-    }
-
     pub fn add_job(&mut self, test_job: TestJob, must_finish: bool) {
         let job = TrackedJob {
             test_job,
@@ -97,8 +99,7 @@ impl JobChecker {
             has_callback: false,
             timely_signatures: Vec::new(),
         };
-        self.jobs
-            .insert(job.test_job.submission.get_header().job_id, job);
+        self.jobs.insert(job.test_job.submission.header.job_id, job);
     }
 
     pub fn start_request(&mut self, job_id: JobId, time: Timestamp) -> RequestStart {
@@ -120,7 +121,7 @@ impl JobChecker {
             start.progress
         );
         assert!(
-            start.time < job.test_job.submission.get_header().deadline
+            start.time < job.test_job.submission.header.deadline
                 || matches!(progress, Progress::Absent | Progress::Terminal),
             "P3: job {} read as {progress:?} after its deadline",
             start.job_id
@@ -212,7 +213,7 @@ impl JobChecker {
         let jobs = self
             .jobs
             .values()
-            .filter(|job| job.test_job.submission.get_header().submitter == bank && !job.is_gone);
+            .filter(|job| job.test_job.submission.header.submitter == bank && !job.is_gone);
         let (charged, refunded): (Vec<_>, Vec<_>) = jobs.filter_map(|job| job.terminal_state.as_ref()).partition(|state| {
             matches!(state, JobState::Completed { result, .. } if matches!(result.outcome, Outcome::Succeeded { .. }))
         });
@@ -243,7 +244,7 @@ impl JobChecker {
                 "P9: job {job_id} was refused and saved"
             );
             assert!(
-                !leases.batches.has_lease(job_id)
+                !leases.has_lease(job_id)
                     || job.progress != Progress::Absent
                     || job.announced_loss != Loss::Nothing,
                 "P6: job {job_id} was evaluated and never saved"
@@ -290,16 +291,13 @@ impl JobChecker {
 impl TrackedJob {
     fn observe_record(&mut self, record: &JobRecord) -> Progress {
         let job_id = record.header.job_id;
-        let (submission, mut header) = (&self.test_job.submission, record.header.clone());
-        if let Submission::Check(_) = submission {
-            header = header.get_requested_header().into_owned();
-            header.candidates.clear();
-            (header.subject.iter_mut())
-                .for_each(|subject| subject.application_commitment = Default::default());
+        let mut header = record.header.get_requested_header().into_owned();
+        header.candidates.clear();
+        if let Some(subject) = &mut header.subject {
+            (subject.application_commitment, subject.options_commitment) = Default::default();
         }
         assert_eq!(
-            &header,
-            submission.get_header(),
+            header, self.test_job.submission.header,
             "P4: a job's header changed"
         );
         let progress = match &record.state {
@@ -340,10 +338,8 @@ impl TrackedJob {
             "P8: job {} omits {missing_banks:?}, expected {missing_bank:?}",
             header.job_id
         );
-        let verdict_key = match result.verdict_nonce {
-            Some(nonce) => secret.derive_batch_verdict_key(header, nonce),
-            None => secret.derive_verdict_key(header),
-        };
+        let nonce = result.verdict_nonce.expect("a row's result has a nonce");
+        let verdict_key = secret.derive_batch_verdict_key(header, nonce);
         // Three shares always fit one polynomial, so a missed inconsistent share yields either the
         // true input or a random one.
         let is_expected = match (result.outcome, defect) {

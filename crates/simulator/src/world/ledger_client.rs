@@ -1,26 +1,18 @@
 //! A model of the transport's ledger client.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU8, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
 use bulwark_messages::batch_api::CheckSubmission;
-use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse,
-};
+use bulwark_messages::ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse};
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
-use bulwark_transport::{HolderSelector, RecordStore};
-use bulwark_types::{REPLICA_COUNT, ids::NodeId, job::Job, wire};
+use bulwark_transport::RecordStore;
+use bulwark_types::{REPLICA_COUNT, ids::NodeId, wire};
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{world::World, world::network::LinkFault, world::workload::Submission};
+use crate::{world::World, world::network::LinkFault};
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL_MS: u64 = 20;
@@ -30,7 +22,6 @@ pub struct LedgerClient {
     pub world: Arc<World>,
     pub node: NodeId,
     pub process: ProcessIndex,
-    pub holders: Arc<HolderSelector>,
     pub records: RecordStore,
 }
 
@@ -56,21 +47,6 @@ impl LedgerClient {
             .filter(is_reachable)
             .filter_map(get_hint);
         hints.max().map(|(_, leader)| leader)
-    }
-
-    /// Returns the mask of the replicas that have not learned of the newest leader.
-    fn get_outdated_mask(&self) -> u8 {
-        let get_term = |replica| {
-            let status = self.world.get_replica_status(replica)?;
-            status
-                .leader
-                .and(Some((self.world.get_replica_epoch(replica), status.term)))
-        };
-        let replicas = 0..REPLICA_COUNT as u8;
-        let newest_term = replicas.clone().filter_map(get_term).max();
-        (replicas.filter(|&replica| get_term(replica) < newest_term))
-            .map(|replica| 1 << replica)
-            .sum()
     }
 
     /// Sends `request` to `replica` once.
@@ -109,7 +85,7 @@ impl LedgerClient {
             .ok();
     }
 
-    /// Repeats `request` until the leader or a holder answers, or `timeout_ms` elapses. Also returns whether any
+    /// Repeats `request` until the leader answers, or `timeout_ms` elapses. Also returns whether any
     /// attempt had an unknown outcome.
     pub async fn request(
         &self,
@@ -117,13 +93,7 @@ impl LedgerClient {
         timeout_ms: u64,
     ) -> (Option<LedgerResponse>, bool) {
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        let LedgerRequest::Group(GroupRequest::FetchInputs(inputs)) = &request else {
-            return self.repeat_request(|| request.clone(), deadline).await;
-        };
-        let fetch_copy = |replica| self.call_replica(replica, &request).boxed();
-        let fetch =
-            (self.holders).fetch_inputs(self.get_outdated_mask(), inputs.holder_mask, &fetch_copy);
-        (timeout_at(deadline, fetch).await.ok().flatten(), false)
+        self.repeat_request(|| request.clone(), deadline).await
     }
 
     async fn repeat_request(
@@ -166,19 +136,16 @@ impl LedgerClient {
     }
 
     /// Like [`Self::request`] for a submission.
-    pub async fn send_submission(
+    pub async fn submit_check(
         &self,
-        submission: &Submission,
+        submission: &CheckSubmission,
         route_revision: u64,
         timeout_ms: u64,
     ) -> (Option<LedgerResponse>, bool) {
-        let check = match submission {
-            Submission::Job(job) => return self.submit_job(job, route_revision, timeout_ms).await,
-            Submission::Check(check) => Arc::new(CheckSubmission {
-                route_revision,
-                ..(**check).clone()
-            }),
-        };
+        let check = Arc::new(CheckSubmission {
+            route_revision,
+            ..submission.clone()
+        });
         // The leader holds the request during the collection.
         let deadline =
             Instant::now() + Duration::from_millis(timeout_ms + u64::from(check.timeout_ms));
@@ -189,41 +156,6 @@ impl LedgerClient {
             )
         };
         self.repeat_request(build_request, deadline).await
-    }
-
-    /// Applies the production rule for the copies of the job's inputs.
-    async fn submit_job(
-        &self,
-        job: &Arc<Job>,
-        route_revision: u64,
-        timeout_ms: u64,
-    ) -> (Option<LedgerResponse>, bool) {
-        let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        let manifest = Arc::new(job.build_manifest());
-        (self.world.leases.lock().jobs).insert(manifest.compute_digest(), job.clone());
-        let (stored_mask, had_unknown_outcome) = (AtomicU8::new(0), AtomicBool::new(false));
-        let build_request = || {
-            LedgerRequest::Bank(
-                self.records.get_id(),
-                BankRequest::Submit {
-                    job: manifest.clone(),
-                    route_revision,
-                    stored_mask: stored_mask.load(Ordering::Relaxed),
-                    statements: Default::default(),
-                },
-            )
-        };
-        let submit = || async {
-            let (response, is_unknown) = self.repeat_request(build_request, deadline).await;
-            had_unknown_outcome.fetch_or(is_unknown, Ordering::Relaxed);
-            response.ok_or(())
-        };
-        let copy = LedgerRequest::StoreInputs(job.clone());
-        let store_copy = |replica| self.call_replica(replica, &copy).boxed();
-        let response = (self.holders)
-            .submit_job(self.get_outdated_mask(), &store_copy, &stored_mask, submit)
-            .await;
-        (response.ok(), had_unknown_outcome.load(Ordering::Relaxed))
     }
 
     async fn wait_for_other_leader(&self, leader: ReplicaIndex) {

@@ -3,15 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_simulation_runtime::{ProcessIndex, Random, sleep_ms};
-use bulwark_types::{REPLICA_COUNT, time::Timestamp};
+use bulwark_types::time::Timestamp;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use crate::{
-    world::World,
-    world::performance::{PerformanceModel, is_full_input},
-};
+use crate::{world::World, world::performance::PerformanceModel};
 
 /// The longest delay of a late message. It exceeds a lease's duration.
 const MAX_LATENESS_MS: u64 = 1500;
@@ -41,8 +38,6 @@ pub struct Conditions {
     /// The messages that do not count for `MAX_MESSAGE_COUNT`.
     earlier_message_count: u64,
     pub corrupted_count: u64,
-    /// The messages with the inputs of a check of 60 banks that were sent to each replica.
-    pub input_copy_counts: [u64; REPLICA_COUNT],
 }
 
 impl Conditions {
@@ -83,9 +78,6 @@ impl World {
         let fault = self.get_link_fault(from, to);
         let mut conditions = self.conditions.lock();
         conditions.message_count += 1;
-        if let Some(count) = conditions.input_copy_counts.get_mut(usize::from(to)) {
-            *count += u64::from(fault.is_none() && is_full_input((from, to), message.len()));
-        }
         assert!(
             conditions.message_count - conditions.earlier_message_count < MAX_MESSAGE_COUNT,
             "liveness: message storm from process {from} to process {to}"

@@ -27,17 +27,17 @@ pub fn record_unique<K: Ord + Debug, V: PartialEq>(
     }
 }
 
-/// `K` identifies one job's evaluation. Only shares with the same `V` are combined.
-pub struct OpeningChecker<K, V = ()> {
+/// `K` identifies one job's evaluation.
+pub struct OpeningChecker<K> {
     /// By evaluation, round and member.
-    shares: BTreeMap<(K, u8, u8), (V, Bytes)>,
+    shares: BTreeMap<(K, u8, u8), Bytes>,
     /// What any three members' shares open, by evaluation and round.
     openings: BTreeMap<(K, u8), blake3::Hash>,
     /// The first two masked inputs that each evaluation opened.
     masked_inputs: BTreeMap<K, [Fp; 2]>,
 }
 
-impl<K, V> Default for OpeningChecker<K, V> {
+impl<K> Default for OpeningChecker<K> {
     fn default() -> Self {
         Self {
             shares: BTreeMap::new(),
@@ -47,29 +47,28 @@ impl<K, V> Default for OpeningChecker<K, V> {
     }
 }
 
-impl<K: Copy + Ord + Debug, V: Copy + PartialEq> OpeningChecker<K, V> {
-    pub fn record_shares(&mut self, key: K, round: u8, member: u8, variant: V, shares: &Bytes) {
+impl<K: Copy + Ord + Debug> OpeningChecker<K> {
+    pub fn record_shares(&mut self, key: K, round: u8, member: u8, shares: &Bytes) {
         let is_new = !self.shares.contains_key(&(key, round, member));
         record_unique(
             &mut self.shares,
             (key, round, member),
-            (variant, shares.clone()),
+            shares.clone(),
             "P10: a member sent two different shares for (evaluation, round, member)",
         );
         if is_new {
-            self.record_opening(key, round, member, variant);
+            self.record_opening(key, round, member);
         }
     }
 
-    /// Opens `round` from the shares of `member` and of two others with the same `variant`. If each
+    /// Opens `round` from the shares of `member` and of two others. If each
     /// new member opens the same values, all shares lie on one polynomial, and so any three do.
-    fn record_opening(&mut self, key: K, round: u8, member: u8, variant: V) {
-        let entries = (self.shares.range((key, round, 0)..=(key, round, u8::MAX)))
-            .filter(|(_, entry)| entry.0 == variant)
-            .map(|(key, entry)| {
+    fn record_opening(&mut self, key: K, round: u8, member: u8) {
+        let entries =
+            (self.shares.range((key, round, 0)..=(key, round, u8::MAX))).map(|(key, entry)| {
                 (
                     usize::from(key.2),
-                    field::decode_elements(&entry.1).expect("shares decode"),
+                    field::decode_elements(entry).expect("shares decode"),
                 )
             });
         let mut columns = Vec::from_iter(entries);

@@ -17,8 +17,8 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_LINK_QUEUE: Duration = Duration::from_millis(60);
 /// Above every other request of an agent.
 const MIN_INPUT_BYTE_COUNT: usize = 1000;
-/// Below a group's half of the inputs of 60 banks.
-const MIN_FULL_INPUT_BYTE_COUNT: usize = 25_000;
+/// A message of this length between a replica and a client waits for its link as bulk data does. Raft has its own connections.
+const MIN_LONG_MESSAGE_BYTE_COUNT: usize = 25_000;
 /// The CPU time of sending or handling a message. A worker is a third busy at 25 jobs/s.
 const MESSAGE_CPU_SECONDS: f64 = 50e-6;
 const BYTE_CPU_SECONDS: f64 = 10e-9;
@@ -58,11 +58,6 @@ pub struct PerformanceModel {
     /// that it gets, since a check of all banks would need many more.
     pub first_input_sender: ProcessIndex,
     queue_end_times: BTreeMap<Queue, Duration>,
-}
-
-/// Returns whether a message carries the inputs of a check of 60 banks to or from a replica.
-pub fn is_full_input((from, to): (ProcessIndex, ProcessIndex), byte_count: usize) -> bool {
-    from.min(to) < FIRST_WORKER_INDEX && byte_count >= MIN_FULL_INPUT_BYTE_COUNT
 }
 
 impl PerformanceModel {
@@ -125,7 +120,9 @@ impl PerformanceModel {
         let is_bulk =
             is_bulk || (from >= self.first_input_sender && byte_count >= MIN_INPUT_BYTE_COUNT);
         let (is_bulk, byte_count) = (
-            is_bulk || is_full_input((from, to), byte_count),
+            is_bulk
+                || ((from < FIRST_WORKER_INDEX) != (to < FIRST_WORKER_INDEX)
+                    && byte_count >= MIN_LONG_MESSAGE_BYTE_COUNT),
             self.weigh_bytes(byte_count, is_bulk),
         );
         let (mut delay, mut loss) = (self.round_trip / 2, self.loss);

@@ -44,7 +44,6 @@ pub struct ReplicaHost {
 #[derive(Default)]
 pub struct DiskImage {
     pub log_files: Files,
-    input_files: Files,
     store: MemoryStore,
     /// The newest record of the process.
     record: Option<SignedRecord>,
@@ -54,7 +53,6 @@ impl DiskImage {
     /// Returns the part that a backup has.
     pub fn into_backup(self) -> Self {
         Self {
-            input_files: Files::new(),
             record: None,
             ..self
         }
@@ -65,7 +63,6 @@ impl Clone for DiskImage {
     fn clone(&self) -> Self {
         Self {
             log_files: self.log_files.clone(),
-            input_files: self.input_files.clone(),
             store: self.store.copy_persisted_entries(),
             record: self.record.clone(),
         }
@@ -255,7 +252,6 @@ impl World {
         self.crash_process(replica);
         let image = DiskImage {
             record: Some(receiver.borrow().clone()),
-            input_files: self.copy_disk(replica).input_files,
             ..DiskImage::default()
         };
         self.restore_disk(replica, image);
@@ -289,7 +285,7 @@ impl World {
             network: environment.clone(),
             batch_network: environment.clone(),
             input_network: environment,
-            input_disk: Arc::new(self.input_disks[usize::from(replica)].clone()),
+            input_disk: Arc::new(SimulatedDisk::new(self.random.clone())),
             store: self.replicas[usize::from(replica)].lock().store.clone(),
             records,
             get_view: Box::new(move || ClusterView {
@@ -299,26 +295,16 @@ impl World {
         }
     }
 
-    /// Returns the directories of the replica's log and of its inputs.
-    pub fn get_directories(&self, replica: ReplicaIndex) -> [&SimulatedDisk; 2] {
-        [&self.disks, &self.input_disks].map(|disks| &disks[usize::from(replica)])
-    }
-
     pub fn crash_replica(&self, replica: ReplicaIndex) {
-        for directory in self.get_directories(replica) {
-            directory.cut_power();
-        }
+        self.disks[usize::from(replica)].cut_power();
         let image = self.copy_disk(replica);
         self.restore_disk(replica, image);
     }
 
     pub fn copy_disk(&self, replica: ReplicaIndex) -> DiskImage {
         let host = self.replicas[usize::from(replica)].lock();
-        let [log_files, input_files] =
-            (self.get_directories(replica)).map(|directory| directory.state.lock().files.clone());
         DiskImage {
-            log_files,
-            input_files,
+            log_files: self.disks[usize::from(replica)].state.lock().files.clone(),
             store: host.store.copy_persisted_entries(),
             record: (host.records.as_ref().map(RecordStore::get_record))
                 .or(host.saved_record.clone()),
@@ -327,10 +313,7 @@ impl World {
 
     /// Replaces the disk of a crashed replica.
     pub fn restore_disk(&self, replica: ReplicaIndex, image: DiskImage) {
-        let files = [image.log_files, image.input_files];
-        for (directory, files) in self.get_directories(replica).into_iter().zip(files) {
-            directory.state.lock().files = files;
-        }
+        self.disks[usize::from(replica)].state.lock().files = image.log_files;
         *self.replicas[usize::from(replica)].lock() = ReplicaHost {
             store: image.store.into(),
             saved_record: image.record,

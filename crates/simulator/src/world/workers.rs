@@ -7,7 +7,7 @@ use bulwark_messages::{
     ledger_api::{GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
 };
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
-use bulwark_transport::{HolderSelector, RecordStore};
+use bulwark_transport::RecordStore;
 use bulwark_types::{
     batch::BatchInput,
     ids::{AgentId, Digest, GroupId, NodeId, SeedTableId, WorkerId},
@@ -32,9 +32,9 @@ use crate::{
 
 /// Added to a request's own `wait_ms`.
 const LEDGER_TIMEOUT_MS: u64 = 1000;
-/// More iterations than this at one instant are a busy loop.
 /// Longer than an agent keeps a directory.
 const TABLE_ID_LIFETIME_MS: u64 = 2500;
+/// More iterations than this at one instant are a busy loop.
 const MAX_STEPS_PER_INSTANT: u32 = 100_000;
 
 enum Input {
@@ -65,7 +65,6 @@ pub struct WorkerHost {
     /// `None` while the worker is down.
     memory: Mutex<Option<Memory>>,
     has_input: Notify,
-    holders: Arc<HolderSelector>,
 }
 
 impl WorkerHost {
@@ -77,7 +76,6 @@ impl WorkerHost {
             seed_file: Mutex::default(),
             memory: Mutex::default(),
             has_input: Notify::new(),
-            holders: HolderSelector::new(id.group.0.into()).into(),
         }
     }
 
@@ -229,12 +227,7 @@ impl World {
                     }
                     Some(Input::Response(call, response)) => {
                         self.check_leases(|checker| checker.observe_response(&response));
-                        let reports = if self.is_fuzzing {
-                            Vec::new()
-                        } else {
-                            self.leases.lock().list_stale_reports(&response)
-                        };
-                        self.deliver_stale_reports(reports);
+                        self.deliver_stale_results();
                         worker.handle_ledger_response(now, call, response);
                     }
                     Some(Input::MemberMessage(sender, message)) => {
@@ -289,8 +282,8 @@ impl World {
 
     /// Delivers late copies of completions at the worst time, just after their jobs were leased again.
     /// Random delays almost never hit that interval.
-    fn deliver_stale_reports(&self, mut reports: Vec<(WorkerId, GroupRequest)>) {
-        reports.append(&mut self.leases.lock().batches.stale_results);
+    fn deliver_stale_results(&self) {
+        let reports = std::mem::take(&mut self.leases.lock().stale_results);
         let Some((leader, ledger)) = self
             .find_leader()
             .and_then(|leader| Some((leader, self.get_ledger(leader)?)))
@@ -320,9 +313,9 @@ impl World {
             wire::decode::<MemberMessage>(bytes).expect("a message decodes"),
         );
         tracing::trace!(%sender, to = %NodeId::Worker(worker), "{:.200}", format!("{message:?}"));
-        self.check_leases(|checker| checker.batches.observe_member_message(&message));
+        self.check_leases(|checker| checker.observe_member_message(&message));
         if !matches!(message, MemberMessage::Input { .. }) {
-            self.deliver_stale_reports(Vec::new());
+            self.deliver_stale_results();
         }
         if let Some(message) = self.corrupt_message(bytes) {
             (self.get_worker(to)).push_input(
@@ -342,7 +335,6 @@ impl World {
             world: self.clone(),
             node: NodeId::Worker(host.id),
             process,
-            holders: host.holders.clone(),
             records: RecordStore::new(self.first_record.clone()),
         };
         match output {
@@ -404,7 +396,7 @@ async fn fetch_input(client: LedgerClient, agent: AgentId, digest: Digest) {
 
 async fn call_ledger(client: LedgerClient, call: LedgerCall, request: GroupRequest) {
     let wait_ms = match request {
-        GroupRequest::PollLeases { wait_ms, .. } => wait_ms.into(),
+        GroupRequest::PollBatchLeases { wait_ms, .. } => wait_ms.into(),
         _ => 0,
     };
     tracing::trace!(?call, "{:.700}", format!("{request:?}"));

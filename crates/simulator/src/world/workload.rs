@@ -5,20 +5,20 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_mpc::field::Fp;
 use bulwark_programs::loan::{LoanPolicy, Scenario};
+use bulwark_sealing::testing::build_request;
 use bulwark_submitter::NewCheck;
 use bulwark_types::{
-    GROUP_SIZE, MAX_AMOUNT_CENTS,
+    MAX_AMOUNT_CENTS,
     batch::BatchHeader,
-    ids::{BankId, GroupId, JobId, NodeId},
-    job::{Job, JobHeader},
+    ids::{BankId, GroupId, JobId},
+    job::JobHeader,
     keys::RootSecret,
     policy::{Policy, PolicyFile},
-    testing::{BORROWER_ID, build_application},
     verdict::Verdict,
 };
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 
-use crate::world::{SubmissionPath, World};
+use crate::world::World;
 
 /// The versions of the policy that every process has installed. The first record has the first in force.
 pub const POLICY_VERSIONS: RangeInclusive<u32> = 2..=5;
@@ -33,7 +33,7 @@ pub struct CheckTerms {
     pub missing_bank: Option<BankId>,
 }
 
-/// What is wrong with the first contribution.
+/// What is wrong with one contribution.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum InputDefect {
     OutOfRange,
@@ -42,16 +42,16 @@ pub enum InputDefect {
     InconsistentShare,
 }
 
-/// The units of each query budget, with batches.
+/// The units of each query budget.
 pub const MAX_QUERY_COUNT: usize = 3;
 /// The borrowers of many checks, whose budgets run out.
 const FREQUENT_BORROWER_IDS: [&str; 2] = ["b-4711", "b-4712"];
-/// With batches, these banks falsify their input for every check that names them.
+/// These banks falsify their input for every check that names them.
 const DISHONEST_BANKS: [(BankId, InputDefect); 2] = [
     (BankId(3), InputDefect::AlteredCiphertext),
     (BankId(4), InputDefect::InconsistentShare),
 ];
-/// With batches, a check that names one of these banks can use only the group with that index.
+/// A check that names one of these banks can use only the group with that index.
 const RESTRICTED_BANKS: [BankId; 3] = [BankId(5), BankId(6), BankId(7)];
 
 fn has_named_contributors(header: &BatchHeader) -> bool {
@@ -92,24 +92,8 @@ impl Books {
     }
 }
 
-/// What a submitter sends the leader.
-#[derive(Clone)]
-pub enum Submission {
-    Job(Arc<Job>),
-    Check(Arc<CheckSubmission>),
-}
-
-impl Submission {
-    pub fn get_header(&self) -> &JobHeader {
-        match self {
-            Self::Job(job) => &job.header,
-            Self::Check(check) => &check.header,
-        }
-    }
-}
-
 pub struct TestJob {
-    pub submission: Submission,
+    pub submission: Arc<CheckSubmission>,
     /// The submitter's.
     pub secret: RootSecret,
     application: [u64; 3],
@@ -181,12 +165,12 @@ fn evaluate_plaintext(
 }
 
 impl World {
-    /// Returns a job with one or two random candidates, unless `candidates` names them.
+    /// Returns a job that any group can evaluate, or only `sole_group`.
     pub fn draw_job(
         &self,
         submitter: BankId,
         timeout_ms: u64,
-        candidates: Option<Vec<GroupId>>,
+        sole_group: Option<GroupId>,
     ) -> TestJob {
         use InputDefect::{AlteredCiphertext, InconsistentShare, OutOfRange};
         let job_id = JobId(self.random.lock_rng().random());
@@ -203,104 +187,44 @@ impl World {
             positions[0][random.pick_from(&[0, 1, 2])] =
                 random.pick_from(&[MAX_AMOUNT_CENTS + 1, Fp::MODULUS - 1]);
         }
-        let mut bank_positions = BTreeMap::from_iter((0..).map(BankId).zip(positions.clone()));
-        if self.path == SubmissionPath::Batches {
-            let is_consortium_wide = positions.len() == self.topology.banks.len();
-            let defect = defect.filter(|&defect| !is_consortium_wide || defect == OutOfRange);
-            let dishonest_banks = (DISHONEST_BANKS.iter())
-                .filter(|entry| Some(entry.1) == defect)
-                .map(|entry| entry.0);
-            let restricted_bank = (candidates.filter(|groups| groups.len() == 1))
-                .map(|groups| RESTRICTED_BANKS[usize::from(groups[0].0)]);
-            bank_positions.extend(
-                dishonest_banks
-                    .chain(restricted_bank)
-                    .map(|bank| (bank, draw_amounts([50_000; 3]))),
-            );
-            let is_frequent = self.has_frequent_borrowers
-                && defect.is_none()
-                && restricted_bank.is_none()
-                && random.draw_bool(0.3);
-            let check = CheckTerms {
-                submission_id: job_id,
-                submitter,
-                timeout_ms,
-                policy_version: self.policy.version,
-                asked_banks: bank_positions.keys().copied().collect(),
-                missing_bank: None,
-            };
-            let borrower_id = is_frequent.then(|| random.pick_from(&FREQUENT_BORROWER_IDS));
-            return TestJob {
-                defect,
-                ..self.build_check(
-                    &check,
-                    is_consortium_wide,
-                    borrower_id,
-                    application,
-                    bank_positions,
-                )
-            };
-        }
-        let candidate_count = random.pick_from(&[1, 2, 2, 2]);
-        let (rng, mut cluster) = (&mut *random.lock_rng(), self.cluster.lock());
-        let header = JobHeader {
-            document_revision: bulwark_types::job::DOCUMENT_REVISION,
-            reference: None,
+        let mut bank_positions = BTreeMap::from_iter((0..).map(BankId).zip(positions));
+        let is_consortium_wide = bank_positions.len() == self.topology.banks.len();
+        let defect = defect.filter(|&defect| !is_consortium_wide || defect == OutOfRange);
+        let dishonest_banks = (DISHONEST_BANKS.iter())
+            .filter(|entry| Some(entry.1) == defect)
+            .map(|entry| entry.0);
+        let restricted_bank = sole_group.map(|group| RESTRICTED_BANKS[usize::from(group.0)]);
+        bank_positions.extend(
+            dishonest_banks
+                .chain(restricted_bank)
+                .map(|bank| (bank, draw_amounts([50_000; 3]))),
+        );
+        let is_frequent = self.has_frequent_borrowers
+            && defect.is_none()
+            && restricted_bank.is_none()
+            && random.draw_bool(0.3);
+        let check = CheckTerms {
+            submission_id: job_id,
             submitter,
-            candidates: candidates.unwrap_or_else(|| {
-                self.topology
-                    .groups
-                    .keys()
-                    .copied()
-                    .choose_multiple(rng, candidate_count)
-            }),
-            ..cluster.build_header(
-                job_id,
-                &self.policy,
-                self.get_true_time().add_ms(timeout_ms),
-                positions.len() as u16,
-            )
-        };
-        let mut job = cluster
-            .seal_job(header, &self.policy, application, &positions, rng)
-            .expect("the candidates exist");
-        match defect {
-            Some(AlteredCiphertext) => {
-                let mut bytes = job.contributions[0].0.to_vec();
-                // A group reads only its own section, so both get an altered byte before their MACs.
-                for index in [100, bytes.len() - 100] {
-                    bytes[index] ^= 1;
-                }
-                job.contributions[0].0 = bytes.into();
-            }
-            Some(InconsistentShare) => {
-                let sealer = cluster
-                    .sealers
-                    .get_mut(&job.header.contributors[0])
-                    .expect("the bank exists");
-                let wrong_member = rng.random_range(0..GROUP_SIZE);
-                let input = sealer.seal_position_with_seeds(
-                    &self.topology,
-                    &job.header,
-                    positions[0],
-                    rng,
-                    |member, seed| seed.map(|byte| byte ^ u8::from(member == wrong_member)),
-                );
-                job.contributions[0] = input.expect("the candidates exist");
-            }
-            _ => {}
-        }
-        TestJob {
-            submission: Submission::Job(job.into()),
-            secret: cluster.secrets[&NodeId::Agent(submitter.into())].clone(),
-            application,
-            positions: bank_positions,
+            timeout_ms,
+            policy_version: self.policy.version,
+            asked_banks: bank_positions.keys().copied().collect(),
             missing_bank: None,
+        };
+        let borrower_id = is_frequent.then(|| random.pick_from(&FREQUENT_BORROWER_IDS));
+        TestJob {
             defect,
+            ..self.build_check(
+                &check,
+                is_consortium_wide,
+                borrower_id,
+                application,
+                bank_positions,
+            )
         }
     }
 
-    /// Returns a check for a batch, of a new borrower unless `borrower_id` names one. Enters those of
+    /// Returns a check of a new borrower unless `borrower_id` names one. Enters those of
     /// `positions` in the books that they lack.
     fn build_check(
         &self,
@@ -315,6 +239,8 @@ impl World {
             borrower_id.map_or_else(|| format!("b-{}", rng.random::<u64>()), String::from);
         positions.extend(books.positions.remove(&borrower_id).unwrap_or_default());
         let host = self.get_agent(self.get_agent_index(terms.submitter.into()));
+        let mut request = build_request(&application);
+        request.borrower_ids = vec![borrower_id.clone()];
         let mut check = NewCheck {
             submission_id: terms.submission_id,
             route_revision: 0,
@@ -324,8 +250,7 @@ impl World {
             policy: &build_policy(terms.policy_version),
             asked_banks: terms.asked_banks.clone(),
             is_consortium_wide,
-            borrower_id: &borrower_id,
-            application: &build_application(&application),
+            request: &request,
             reference: None,
         };
         // Equal deadlines would give two attempts of one key the same ID.
@@ -340,14 +265,13 @@ impl World {
         let job_id = submission.header.job_id;
         self.leases
             .lock()
-            .batches
             .add_job(job_id, (terms.submitter, borrower_id.clone()));
         books
             .positions
             .insert(borrower_id.clone(), positions.clone());
         books.job_borrowers.insert(job_id, borrower_id);
         TestJob {
-            submission: Submission::Check(submission.into()),
+            submission: submission.into(),
             secret: (*host.secret).clone(),
             application,
             positions,
@@ -358,75 +282,17 @@ impl World {
 
     /// Returns a consortium-wide job of `check` with a unique ID. Most pass all tests.
     pub fn draw_consortium_job(&self, check: &CheckTerms) -> TestJob {
-        let (random, topology, policy) = (
-            &self.random,
-            &self.topology,
-            &build_policy(check.policy_version),
-        );
-        let CheckTerms {
-            submitter,
-            missing_bank,
-            ..
-        } = *check;
+        let (random, missing_bank) = (&self.random, check.missing_bank);
         let draw_amounts = |limits: [u64; 3]| limits.map(|limit| random.draw_in(0..=limit));
         let amounts = draw_amounts([1_500_000, 5_000_000, 100_000]);
         let banks = (check.asked_banks.iter().copied()).filter(|&bank| Some(bank) != missing_bank);
         let draw_position = |bank| (bank, draw_amounts([2_000_000, 500_000, 12_000]));
-        let (banks, positions): (Vec<_>, Vec<_>) = banks.map(draw_position).unzip();
-        let bank_positions = BTreeMap::from_iter(banks.iter().copied().zip(positions.clone()));
-        if self.path == SubmissionPath::Batches {
-            return self.build_check(check, true, None, amounts, bank_positions);
-        }
-
-        let (rng, mut cluster) = (&mut *random.lock_rng(), self.cluster.lock());
-        let deadline = self.get_true_time().add_ms(check.timeout_ms);
-        let mut header = JobHeader {
-            submitter,
-            contributors: check.asked_banks.clone(),
-            ..cluster.build_header(check.submission_id, policy, deadline, 0)
-        };
-        header.assign_unique_id();
-        // Equal deadlines would give two attempts of one key the same ID.
-        while self.jobs.lock().has_job(header.job_id) {
-            (header.job_id, header.deadline) = (check.submission_id, header.deadline.add_ms(1));
-            header.assign_unique_id();
-        }
-        let secret = cluster.secrets[&NodeId::Agent(submitter.into())].clone();
-        let application = build_application(&amounts);
-        let mut subject = (secret.derive_request_key(&header)).build_subject(
-            policy.get_id(),
-            BORROWER_ID,
-            &application,
-            &header.candidates,
-        );
-        subject.consortium_wide = true;
-        header.subject = Some(subject);
-        let seal_position = |(bank, &position)| {
-            let sealer = cluster.sealers.get_mut(bank).expect("the bank exists");
-            (sealer.seal_position(topology, &header, position, |_| None, rng))
-                .expect("the candidates exist")
-        };
-        let contributions = banks.iter().zip(&positions).map(seal_position).collect();
-        header.set_missing_contributors(Vec::from_iter(missing_bank));
-        let sealer = cluster
-            .sealers
-            .get_mut(&submitter)
-            .expect("the bank exists");
-        let application =
-            (sealer.seal_application(topology, &header, &application, &secret, |_| None, rng))
-                .expect("the candidates exist");
-        TestJob {
-            secret,
-            application: amounts,
-            positions: bank_positions,
-            missing_bank,
-            defect: None,
-            submission: Submission::Job(Arc::new(Job {
-                block_count: policy.count_blocks(),
-                header,
-                application,
-                contributions,
-            })),
-        }
+        self.build_check(
+            check,
+            true,
+            None,
+            amounts,
+            banks.map(draw_position).collect(),
+        )
     }
 }
