@@ -56,5 +56,5 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 
 ## Tests
 
-`crates/holds/tests/holds/model.rs` runs the production agents and tables in virtual time: one to three agents, one to four shards, crashes during writes, lost and full disks, partitions and delayed messages.
+`crates/holds/tests/holds/model.rs` runs the production agents and tables in virtual time: one to three agents, shards that are added and retired, crashes during writes, lost and full disks, partitions and delayed messages.
 It checks every admitted vote against every claim. `crates/bulwark/tests/cluster/holds.rs` has the life cycle, races and outages on real processes.

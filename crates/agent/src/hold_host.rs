@@ -100,15 +100,9 @@ impl Host for Agent {
             .ok()
     }
 
-    async fn fetch_outcome(
-        &self,
-        shard: ShardId,
-        job_id: JobId,
-        wait_ms: u32,
-    ) -> Option<JobOutcome> {
+    async fn fetch_outcome(&self, job_id: JobId, wait_ms: u32) -> Option<JobOutcome> {
         match self
-            .shards
-            .get(shard)
+            .find_job_shard(job_id)
             .ok()?
             .ledger
             .get_job(job_id, wait_ms)
@@ -116,7 +110,7 @@ impl Host for Agent {
         {
             Ok(Some(record)) => Some(
                 (self.build_document(&record))
-                    .map_or(JobOutcome::Unknown, |document| get_outcome(&document)),
+                    .map_or(JobOutcome::Live, |document| get_outcome(&document)),
             ),
             Ok(None) | Err(LedgerError::OutcomeLost(_)) => Some(JobOutcome::Unknown),
             Err(_) => None,

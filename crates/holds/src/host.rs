@@ -48,12 +48,7 @@ pub trait Host {
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage>;
 
     /// Reads a job of the bank, and waits up to `wait_ms` for its end.
-    async fn fetch_outcome(
-        &self,
-        shard: ShardId,
-        job_id: JobId,
-        wait_ms: u32,
-    ) -> Option<JobOutcome>;
+    async fn fetch_outcome(&self, job_id: JobId, wait_ms: u32) -> Option<JobOutcome>;
 
     /// Returns the result of [`crate::HoldKeeper::answer_sibling`] at the bank's agent with `agent_index`.
     async fn call_sibling(&self, agent_index: u8, message: Bytes) -> Option<()>;

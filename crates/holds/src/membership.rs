@@ -12,7 +12,8 @@
 //! there, so the join has read it. No step depends on a timeout, and a restart with the same file needs no join.
 //!
 //! "Every shard" is the set in the register. An agent uses an added shard only once a shard of its join has
-//! that addition and no fence. So a concurrent fence or join either sees the addition, or is seen.
+//! that addition and no fence. So a concurrent fence or join either sees the addition, or is seen. A shard leaves
+//! the set in the log entry that gives another shard its table.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -87,7 +88,13 @@ impl Membership {
     }
 
     pub fn add_shard(&mut self, id: ShardId) {
-        self.shards.entry(id).or_default();
+        if !self.is_retired(id) {
+            self.shards.entry(id).or_default();
+        }
+    }
+
+    pub fn is_retired(&self, id: ShardId) -> bool {
+        self.known.retired_shards.contains(&id)
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
@@ -170,8 +177,10 @@ impl Membership {
 
     /// Makes shard `id` need another request. Returns a number for [`Self::has_answered`].
     pub fn request_read(&mut self, id: ShardId) -> u64 {
-        self.shards.entry(id).or_default().min_request_number = self.request_count + 1;
-        self.request_count + 1
+        let number = self.request_count + 1;
+        self.add_shard(id);
+        (self.shards.entry(id)).and_modify(|shard| shard.min_request_number = number);
+        number
     }
 
     pub fn has_answered(&self, id: ShardId, request_number: u64) -> bool {
@@ -180,7 +189,9 @@ impl Membership {
 
     /// Returns whether shard `id` must be asked before its next periodic request.
     pub fn needs_request(&self, id: ShardId) -> bool {
-        let shard = &self.shards[&id];
+        let Some(shard) = self.shards.get(&id) else {
+            return true;
+        };
         shard.answer.as_ref().is_none_or(|answer| {
             let has_new_sequence = self.get_epoch().is_some()
                 && self.get_own_sequence(&answer.register) < self.sequence;
@@ -199,6 +210,10 @@ impl Membership {
         }
         self.known.merge_register(register);
         (register.histories.iter()).for_each(|&(id, _)| self.add_shard(id));
+        (self.shards).retain(|id, _| !register.retired_shards.contains(id));
+        if self.list_joined_shards().next().is_none() {
+            self.join = None;
+        }
         (self.next_epoch).take_if(|epoch| *epoch < own.min_epoch);
     }
 
@@ -209,7 +224,9 @@ impl Membership {
         let has_raised_sequence = self.get_answer(id).is_some_and(|answer| {
             self.get_own_sequence(&answer.register) < self.get_own_sequence(&page.register)
         });
-        let shard = self.shards.entry(id).or_default();
+        let Some(shard) = self.shards.get_mut(&id) else {
+            return;
+        };
         shard.is_silent = false;
         if page.is_last {
             shard.answer = Some(Answer {
@@ -223,7 +240,7 @@ impl Membership {
     }
 
     pub fn record_silence(&mut self, id: ShardId) {
-        self.shards.entry(id).or_default().is_silent = true;
+        (self.shards.entry(id)).and_modify(|shard| shard.is_silent = true);
         self.requested_fences.clear();
         self.apply_answers();
     }
@@ -233,6 +250,7 @@ impl Membership {
         self.shards.iter().all(|(&id, shard)| {
             shard.answer.as_ref().is_some_and(|answer| {
                 answer.register.histories == self.known.histories
+                    && answer.register.retired_shards == self.known.retired_shards
                     && (self.known.histories).contains(&(id, answer.recovery_id))
                     && is_accepted(&answer.register)
             })

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::register::{AgentEpochs, HoldAgent, HoldRegister, ShardHistory};
-use crate::time::Timestamp;
+use crate::{ids::ShardId, time::Timestamp};
 
 /// Most bytes of an entry's ciphertext.
 pub const MAX_HOLD_ENTRY_BYTES: usize = 4096;
@@ -156,6 +156,15 @@ impl HoldTable {
             ..*entry
         };
         self.entries.insert(self.last_number, (time, entry));
+    }
+
+    /// Adds the final `table` of the sealed shard `retired_shard`, which the bank's agents then no longer need.
+    /// `heir` is the shard of this table.
+    pub fn absorb_table(&mut self, table: &Self, retired_shard: ShardId, heir: ShardHistory) {
+        (table.entries.values()).for_each(|(stored_at, entry)| self.write_entry(entry, *stored_at));
+        self.register.merge_register(&table.register);
+        self.register.retired_shards.insert(retired_shard);
+        self.register.histories.insert(heir);
     }
 
     fn remove_entry(&mut self, number: u64) {

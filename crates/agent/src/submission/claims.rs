@@ -87,11 +87,11 @@ impl Submission {
             *had_unknown_outcome |= has_copy_in_flight;
             let may_be_admitted = match &answer {
                 Ok(CheckAnswer::Saved(record)) => {
-                    let (agent, id, job_id) = (self.agent.clone(), shard.id, record.header.job_id);
+                    let (agent, job_id) = (self.agent.clone(), record.header.job_id);
                     let wait_ms = self.check.timeout_ms;
-                    tokio::spawn(async move {
-                        agent.holds.follow_job(&*agent, id, job_id, wait_ms).await
-                    });
+                    tokio::spawn(
+                        async move { agent.holds.follow_job(&*agent, job_id, wait_ms).await },
+                    );
                     job_id == header.job_id
                 }
                 Ok(_) | Err(LedgerError::Moved) => false,

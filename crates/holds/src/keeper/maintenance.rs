@@ -38,16 +38,20 @@ impl HoldKeeper {
 
     /// Returns the claim's shard if it has not answered.
     async fn look_up_outcome(&self, host: &impl Host, claim: Arc<Claim>) -> Result<(), ShardId> {
-        let has_ended = host.get_ledger_time(claim.shard) > Some(claim.deadline);
-        let recovery_id = self.state.lock().membership.get_recovery_id(claim.shard);
-        // Otherwise the shard's table shows whether the job was admitted.
-        let may_be_forgotten = claim.state == ClaimState::Admitted
-            || recovery_id.is_some_and(|id| id != claim.recovery_id);
-        let state = match host.fetch_outcome(claim.shard, claim.id.job_id, 0).await {
+        let is_final = {
+            let state = self.state.lock();
+            let recovery_id = state.membership.get_recovery_id(claim.shard);
+            // Otherwise the shard's table shows whether the job was admitted.
+            let may_be_forgotten = claim.state == ClaimState::Admitted
+                || recovery_id.is_some_and(|id| id != claim.recovery_id)
+                || state.membership.is_retired(claim.shard);
+            may_be_forgotten && claim.deadline < state.get_time(host)
+        };
+        let state = match host.fetch_outcome(claim.id.job_id, 0).await {
             None => return Err(claim.shard),
             Some(JobOutcome::Approved) => ClaimState::Approved,
             Some(JobOutcome::Declined) => ClaimState::Declined,
-            Some(JobOutcome::Unknown) if has_ended && may_be_forgotten => ClaimState::Unknown,
+            Some(JobOutcome::Unknown) if is_final => ClaimState::Unknown,
             Some(JobOutcome::Unknown | JobOutcome::Live) => return Ok(()),
         };
         self.merge_claims(&[claim.with_state(state)]);

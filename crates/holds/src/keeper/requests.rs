@@ -112,8 +112,8 @@ impl HoldKeeper {
     }
 
     /// Waits for the end of the admitted job `job_id`, and records its outcome.
-    pub async fn follow_job(&self, host: &impl Host, shard: ShardId, job_id: JobId, wait_ms: u32) {
-        if let Some(outcome) = host.fetch_outcome(shard, job_id, wait_ms).await {
+    pub async fn follow_job(&self, host: &impl Host, job_id: JobId, wait_ms: u32) {
+        if let Some(outcome) = host.fetch_outcome(job_id, wait_ms).await {
             let claims = self.record_outcome(host, job_id, outcome).await;
             self.announce_claims(host, &claims).await;
         }

@@ -132,7 +132,7 @@ impl HoldKeeper {
     }
 
     async fn sync_shard_forever(&self, host: &impl Host, shard: ShardId) {
-        loop {
+        while !self.state.lock().membership.is_retired(shard) {
             match self.sync_shard(host, shard).await {
                 None => sleep(RETRY_DELAY).await,
                 Some(false) => {}
@@ -150,6 +150,7 @@ impl HoldKeeper {
                 }
             }
         }
+        self.state.lock().outboxes.remove(&shard);
     }
 
     pub(super) async fn sync_shards_forever(&self, host: &impl Host) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bulwark_holds::{HoldError, JobOutcome::Approved};
-use bulwark_types::keys::RootSecret;
+use bulwark_types::{ids::ShardId, keys::RootSecret};
 
 use crate::support::*;
 
@@ -211,5 +211,21 @@ fn agent_reads_a_table_of_many_pages_and_its_file_stays_bounded() {
         world.replace_file(0, Vec::new());
         sleep_ms(3000).await;
         assert_eq!(world.get_process(0).count_cents(0).await, Some(3000));
+    })
+}
+
+#[test]
+fn holds_move_with_the_only_shard_to_one_that_no_agent_has_used() {
+    run_world(0, 2, 1, async |world| {
+        let first = world.get_process(0);
+        first.run_check(build_request("h-1", 700), Approved).await;
+        world.shards.borrow_mut().push(TestShard::default());
+        world.retire_shard(0, 1);
+        world.replace_file(1, Vec::new());
+        for process in [first, world.get_process(1)] {
+            process.keeper.add_shards([ShardId(1)]);
+            sleep_ms(1000).await;
+            assert_eq!(process.count_cents(1).await, Some(700));
+        }
     })
 }

@@ -1,4 +1,4 @@
-//! Random claims, votes, fundings and deletions under crashes, lost disks, partitions and added shards.
+//! Random claims, votes, fundings and deletions under crashes, lost disks, partitions, and added and retired shards.
 //! Each claim has its own hold, and its index as its amount, so a vote shows exactly which ones it counts.
 
 use std::{cell::RefCell, rc::Rc};
@@ -15,6 +15,7 @@ const BORROWER_IDS: [&str; 4] = ["b-1", "b-2", "b-3", "b-4"];
 /// Events are ordered by their ticks.
 #[derive(Clone, Default)]
 struct ClaimHistory {
+    shard: u16,
     borrower_index: usize,
     /// The claim does not expire before this time.
     min_expiry: Timestamp,
@@ -62,7 +63,9 @@ impl Model {
     }
 
     fn draw_shard(&self) -> u16 {
-        self.world.draw_below(self.world.shards.borrow().len()) as u16
+        let shards = self.world.shards.borrow();
+        let ids = Vec::from_iter((0..shards.len()).filter(|&id| !shards[id].is_retired));
+        ids[self.world.draw_below(ids.len())] as u16
     }
 
     fn draw_agent(&self) -> u8 {
@@ -72,7 +75,9 @@ impl Model {
     async fn run_check(self, process: Process) {
         let (world, index) = (&self.world, self.history.borrow().claims.len());
         let (borrower_index, ttl_ms) = (world.draw_below(4), [5000, HOUR_MS][world.draw_below(2)]);
+        let shard = self.draw_shard();
         self.history.borrow_mut().claims.push(ClaimHistory {
+            shard,
             borrower_index,
             min_expiry: world.get_time().add_ms(ttl_ms),
             ..ClaimHistory::default()
@@ -81,7 +86,7 @@ impl Model {
             hold_id: &index.to_string(),
             borrower_ids: &[BORROWER_IDS[borrower_index]],
             cents: index as u64,
-            shard: self.draw_shard(),
+            shard,
             ttl_ms,
         };
         let Ok(submission) = process.place_claim(request).await else {
@@ -109,7 +114,7 @@ impl Model {
         });
         let (keeper, shard) = (&process.keeper, ShardId(request.shard));
         if job.await.unwrap() {
-            keeper.follow_job(&process, shard, job_id, 0).await;
+            keeper.follow_job(&process, job_id, 0).await;
         } else if world.draw_below(2) == 0 {
             keeper.withdraw_claim(&process, claim_id).await;
             keeper.is_claim_outdated(shard, &write).await;
@@ -160,7 +165,7 @@ impl Model {
     fn heal_faults(&self) {
         let world = &self.world;
         world.cut_links.borrow_mut().clear();
-        (world.shards.borrow_mut().iter_mut()).for_each(|shard| shard.is_down = false);
+        (world.shards.borrow_mut().iter_mut()).for_each(|shard| shard.is_down = shard.is_retired);
         let agent_count = world.agents.borrow().len() as u8;
         for index in 0..agent_count {
             world.agents.borrow_mut()[usize::from(index)].is_disk_full = false;
@@ -168,6 +173,11 @@ impl Model {
                 world.restart_agent(index);
             }
         }
+    }
+
+    fn can_retire_shard(&self, id: u16) -> bool {
+        let shard = &self.world.shards.borrow()[usize::from(id)];
+        !shard.is_retired && !shard.jobs.values().any(|&job| job == JobOutcome::Live)
     }
 
     fn inject_fault(&self) {
@@ -183,10 +193,11 @@ impl Model {
             6 => world.set_shard_down(shard.into(), true),
             7 => cut_link(Node::Shard(shard)),
             8..10 => cut_link(Node::Agent(self.draw_agent())),
-            10 if world.shards.borrow().len() < 4 => {
+            10 if world.shards.borrow().len() < 5 => {
                 world.shards.borrow_mut().push(TestShard::default())
             }
             11 => world.agents.borrow_mut()[usize::from(index)].is_disk_full = true,
+            12 if shard > 0 && self.can_retire_shard(shard) => world.retire_shard(shard, 0),
             _ => self.heal_faults(),
         }
     }
@@ -236,6 +247,9 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
     let (agent_count, shard_count) = (world.agents.borrow().len(), world.shards.borrow().len());
     for (index, shard) in (0..agent_count * shard_count).map(|n| (n % agent_count, n / agent_count))
     {
+        if world.shards.borrow()[shard].is_retired {
+            continue;
+        }
         for (borrower_index, id) in BORROWER_IDS.into_iter().enumerate() {
             let (process, started_at) = (world.get_process(index as u8), model.take_tick());
             let counted_indexes = (process.cast_vote(shard as u16, &[id], None).await)
@@ -244,8 +258,14 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
                 });
             let (ended_at, mut history) = (model.take_tick(), model.history.borrow_mut());
             for &index in &counted_indexes {
-                let is_approved = history.claims[index as usize].is_approved;
-                assert!(is_approved, "seed {seed}: claim {index} is never released");
+                let claim = &history.claims[index as usize];
+                // A retired shard no longer proves that it has not admitted a job.
+                let is_unknown = !claim.is_admitted
+                    && world.shards.borrow()[usize::from(claim.shard)].is_retired;
+                assert!(
+                    claim.is_approved || is_unknown,
+                    "seed {seed}: claim {index} is never released"
+                );
             }
             history.votes.push(VoteHistory {
                 borrower_index,

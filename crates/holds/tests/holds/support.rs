@@ -42,6 +42,8 @@ pub struct TestShard {
     pub table: HoldTable,
     pub recovery_id: u64,
     pub is_down: bool,
+    /// It stays down, and another shard has its table and jobs.
+    pub is_retired: bool,
     pub jobs: BTreeMap<JobId, JobOutcome>,
 }
 
@@ -159,7 +161,22 @@ impl World {
     }
 
     pub fn set_shard_down(&self, shard: usize, is_down: bool) {
-        self.shards.borrow_mut()[shard].is_down = is_down;
+        let shard = &mut self.shards.borrow_mut()[shard];
+        shard.is_down = is_down || shard.is_retired;
+    }
+
+    pub fn retire_shard(&self, id: u16, heir_id: u16) {
+        let mut shards = self.shards.borrow_mut();
+        let [heir, shard] = shards
+            .get_disjoint_mut([heir_id, id].map(usize::from))
+            .unwrap();
+        (shard.is_down, shard.is_retired) = (true, true);
+        heir.table.absorb_table(
+            &shard.table,
+            ShardId(id),
+            (ShardId(heir_id), heir.recovery_id),
+        );
+        heir.jobs.extend(&shard.jobs);
     }
 
     pub fn find_process(self: &Rc<Self>, index: u8) -> Option<Process> {
@@ -238,7 +255,10 @@ pub struct Process {
 impl Process {
     pub async fn place_claim(&self, request: Request<'_>) -> Result<Submission, HoldError> {
         let (job_id, time) = (JobId(self.create_rng().random()), self.world.get_time());
-        let deadline = time.add_ms(TIMEOUT_MS);
+        let (job_id, deadline) = (
+            job_id.with_shard(ShardId(request.shard)),
+            time.add_ms(TIMEOUT_MS),
+        );
         let claim = NewClaim {
             hold_id: request.hold_id.into(),
             borrower_ids: (request.borrower_ids.iter().map(|&id| id.into())).collect(),
@@ -263,9 +283,8 @@ impl Process {
         let submission = self.place_claim(request).await.unwrap();
         assert!(self.world.admit_job(&submission));
         self.world.end_job(&submission, outcome);
-        let (shard, job_id) = (ShardId(request.shard), submission.job_id);
-        self.keeper.follow_job(self, shard, job_id, 0).await;
-        job_id
+        self.keeper.follow_job(self, submission.job_id, 0).await;
+        submission.job_id
     }
 
     /// Returns the first amount of each hold in a vote, or `None` unless `shard` admits the vote.
@@ -370,7 +389,16 @@ impl Host for Process {
         self.call_node(Node::Shard(id.0), handle_request).await
     }
 
-    async fn fetch_outcome(&self, id: ShardId, job_id: JobId, _: u32) -> Option<JobOutcome> {
+    async fn fetch_outcome(&self, job_id: JobId, _: u32) -> Option<JobOutcome> {
+        let shard_count = self.world.shards.borrow().len() as u16;
+        let id = (0..shard_count)
+            .map(ShardId)
+            .find(|&id| job_id.with_shard(id) == job_id)?;
+        let id = if self.world.shards.borrow()[usize::from(id.0)].is_retired {
+            ShardId(0)
+        } else {
+            id
+        };
         let handle_request = move |world: Rc<World>| {
             let outcome = world.shards.borrow()[usize::from(id.0)]
                 .jobs

@@ -30,6 +30,8 @@ pub struct HoldRegister {
     pub agents: [HoldAgent; MAX_AGENT_COUNT as usize],
     /// Where any of the agents may vote or store a claim, and so where a fence or a join must be written.
     pub histories: BTreeSet<ShardHistory>,
+    /// The shards that admit nothing any more, and whose entries another shard has.
+    pub retired_shards: BTreeSet<ShardId>,
 }
 
 impl HoldRegister {
@@ -44,6 +46,7 @@ impl HoldRegister {
             agent.sequence = agent.sequence.max(other.sequence);
         }
         self.histories.extend(&other.histories);
+        self.retired_shards.extend(&other.retired_shards);
     }
 
     /// Returns whether merging `other` would change nothing.
