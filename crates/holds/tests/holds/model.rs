@@ -64,7 +64,7 @@ impl Model {
 
     fn draw_shard(&self) -> u16 {
         let shards = self.world.shards.borrow();
-        let ids = Vec::from_iter((0..shards.len()).filter(|&id| !shards[id].is_retired));
+        let ids = Vec::from_iter((0..shards.len()).filter(|&id| shards[id].heir.is_none()));
         ids[self.world.draw_below(ids.len())] as u16
     }
 
@@ -165,7 +165,8 @@ impl Model {
     fn heal_faults(&self) {
         let world = &self.world;
         world.cut_links.borrow_mut().clear();
-        (world.shards.borrow_mut().iter_mut()).for_each(|shard| shard.is_down = shard.is_retired);
+        (world.shards.borrow_mut().iter_mut())
+            .for_each(|shard| shard.is_down = shard.heir.is_some());
         let agent_count = world.agents.borrow().len() as u8;
         for index in 0..agent_count {
             world.agents.borrow_mut()[usize::from(index)].is_disk_full = false;
@@ -177,7 +178,7 @@ impl Model {
 
     fn can_retire_shard(&self, id: u16) -> bool {
         let shard = &self.world.shards.borrow()[usize::from(id)];
-        !shard.is_retired && !shard.jobs.values().any(|&job| job == JobOutcome::Live)
+        shard.heir.is_none() && !shard.jobs.values().any(|&job| job == JobOutcome::Live)
     }
 
     fn inject_fault(&self) {
@@ -247,7 +248,7 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
     let (agent_count, shard_count) = (world.agents.borrow().len(), world.shards.borrow().len());
     for (index, shard) in (0..agent_count * shard_count).map(|n| (n % agent_count, n / agent_count))
     {
-        if world.shards.borrow()[shard].is_retired {
+        if world.shards.borrow()[shard].heir.is_some() {
             continue;
         }
         for (borrower_index, id) in BORROWER_IDS.into_iter().enumerate() {
@@ -261,7 +262,9 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
                 let claim = &history.claims[index as usize];
                 // A retired shard no longer proves that it has not admitted a job.
                 let is_unknown = !claim.is_admitted
-                    && world.shards.borrow()[usize::from(claim.shard)].is_retired;
+                    && world.shards.borrow()[usize::from(claim.shard)]
+                        .heir
+                        .is_some();
                 assert!(
                     claim.is_approved || is_unknown,
                     "seed {seed}: claim {index} is never released"

@@ -42,8 +42,8 @@ pub struct TestShard {
     pub table: HoldTable,
     pub recovery_id: u64,
     pub is_down: bool,
-    /// It stays down, and another shard has its table and jobs.
-    pub is_retired: bool,
+    /// Has the table and the jobs of a retired shard, which stays down.
+    pub heir: Option<ShardId>,
     pub jobs: BTreeMap<JobId, JobOutcome>,
 }
 
@@ -162,7 +162,7 @@ impl World {
 
     pub fn set_shard_down(&self, shard: usize, is_down: bool) {
         let shard = &mut self.shards.borrow_mut()[shard];
-        shard.is_down = is_down || shard.is_retired;
+        shard.is_down = is_down || shard.heir.is_some();
     }
 
     pub fn retire_shard(&self, id: u16, heir_id: u16) {
@@ -170,7 +170,7 @@ impl World {
         let [heir, shard] = shards
             .get_disjoint_mut([heir_id, id].map(usize::from))
             .unwrap();
-        (shard.is_down, shard.is_retired) = (true, true);
+        (shard.is_down, shard.heir) = (true, Some(ShardId(heir_id)));
         heir.table.absorb_table(
             &shard.table,
             ShardId(id),
@@ -394,11 +394,9 @@ impl Host for Process {
         let id = (0..shard_count)
             .map(ShardId)
             .find(|&id| job_id.with_shard(id) == job_id)?;
-        let id = if self.world.shards.borrow()[usize::from(id.0)].is_retired {
-            ShardId(0)
-        } else {
-            id
-        };
+        let id = self.world.shards.borrow()[usize::from(id.0)]
+            .heir
+            .unwrap_or(id);
         let handle_request = move |world: Rc<World>| {
             let outcome = world.shards.borrow()[usize::from(id.0)]
                 .jobs
