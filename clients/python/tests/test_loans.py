@@ -1,5 +1,8 @@
-"""Refinances and joint applications, on a cluster whose books have the borrowers' loans."""
+"""Refinances, joint applications and the grid, on a cluster whose books have those loans."""
 
+import json
+import os
+import subprocess
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -13,12 +16,15 @@ from support import (
     Bank,
     Cluster,
     WebhookReceiver,
+    approve_policy,
     generate_id,
     start_cluster,
 )
 
 from bulwark_client import ApiError, Application, Job, PolicyId, Verdict, verify_job
 
+QUERY_COUNT = 4
+WINDOW_SECONDS = 30 * 24 * 3600
 APPROVED = Verdict(approved=True, dti_ok=True, exposure_ok=True, stress_ok=True)
 NEW_MORTGAGE = Application(
     monthly_income_cents=800_000, requested_amount_cents=32_000_000, monthly_payment_cents=205_000
@@ -29,6 +35,17 @@ REFINANCE = replace(
     payoff_monthly_payment_cents=240_000,
     payoff_variable_rate_cents=8_000_000,
 )
+BOOKS = {
+    "bank-01": [
+        "L-1,owner,32000000,8000000,240000",
+        "L-2,anna,20000000,0,200000",
+        "L-2,ben,20000000,0,200000",
+        "L-3,anna,1000000,0,50000",
+        "L-4,carla,100,0,100001",
+    ],
+    "bank-02": ["L-1,ben,1500000,0,60000", "L-2,carla,100,0,1"],
+}
+MORTGAGE_POLICY_FILE = Path(__file__).parents[3] / "deploy/policies/mortgage-v1.json"
 
 
 @pytest.fixture(scope="module")
@@ -36,11 +53,14 @@ def cluster(
     tmp_path_factory: pytest.TempPathFactory, shared_receiver: WebhookReceiver
 ) -> Iterator[Cluster]:
     directory, positions = tmp_path_factory.mktemp("loans"), tmp_path_factory.mktemp("positions")
-    (positions / "bank-01.csv").write_text(f"{CSV_HEADER}owner,32000000,8000000,240000\n")
+    for bank_id, rows in BOOKS.items():
+        (positions / f"{bank_id}.csv").write_text(f"loan_id,{CSV_HEADER}" + "\n".join(rows) + "\n")
     port = shared_receiver.server_port
+    options: dict[str, Any] = {"shards": 1, "query-budget": QUERY_COUNT}
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("BULWARK_BATCHES", "true")
-        with start_cluster(directory / "cluster", positions, port, shards=1) as cluster:
+        with start_cluster(directory / "cluster", positions, port, **options) as cluster:
+            approve_policy(cluster, MORTGAGE_POLICY_FILE)
             yield cluster
 
 
@@ -158,3 +178,82 @@ def test_invalid_new_field_gets_422(bank: Bank, change: Json, field: str) -> Non
     request = {"borrower_id": "owner", "application": NEW_MORTGAGE.to_document()} | change
     response = bank.http.post("/v1/checks", json=request, headers={"Idempotency-Key": "invalid"})
     assert (response.status_code, response.json()["field"]) == (422, field)
+
+
+def build_application(income_cents: int, payment_cents: int) -> Application:
+    return Application(
+        monthly_income_cents=income_cents,
+        requested_amount_cents=100_000,
+        monthly_payment_cents=payment_cents,
+    )
+
+
+def test_household_counts_its_shared_mortgage_once(cluster: Cluster, tmp_path: Path) -> None:
+    """The household pays $3,100, and 43% of its income is $3,870."""
+    for bank in cluster.banks[:2]:
+        for payment_cents, is_ok in [(77_000, True), (77_001, False)]:
+            application = build_application(900_000, payment_cents)
+            request: Json = {"borrower_id": "anna", "co_borrower_ids": ["ben"]}
+            job = run_request(bank, application=application, **request)
+            assert job.verdict is not None and job.verdict.dti_ok == is_ok
+    auditor, document = Auditor(tmp_path, bank.client.get_jwks()), fetch_document(bank, job)
+    request["application"] = application.to_document()
+    assert auditor.list_unsigned_members(document, request) == {"decided_at", "fee_cents"}
+    changes: list[Json] = [
+        {"co_borrower_ids": []},
+        {"co_borrower_ids": ["ben", "carla"]},
+        {"borrower_id": "ben", "co_borrower_ids": ["anna"]},
+    ]
+    for change in changes:
+        auditor.assert_refused("borrower_id", document, request | change)
+
+
+def test_joint_check_costs_each_applicant_or_none(cluster: Cluster, bank: Bank) -> None:
+    target, partner = generate_id(), generate_id()
+    for _ in range(QUERY_COUNT):
+        ids = {"borrower_id": generate_id(), "co_borrower_ids": [target]}
+        job = run_request(bank, application=NEW_MORTGAGE, **ids)
+    with pytest.raises(ApiError) as error:
+        run_request(bank, borrower_id=partner, co_borrower_ids=[target], application=NEW_MORTGAGE)
+    assert (error.value.status, error.value.reason) == (424, "budget_exhausted")
+    for _ in range(QUERY_COUNT):
+        assert run_request(bank, borrower_id=partner, application=NEW_MORTGAGE).verdict == APPROVED
+
+    contributor = cluster.banks[2]
+    command = [os.environ["BULWARK_BINARY"], "journal", "export", str(contributor.data_directory)]
+    lines = map(json.loads, subprocess.check_output(command).splitlines())
+    digests = [line["borrower_digest"] for line in lines if line["job_id"] == job.job_id]
+    response = contributor.http.post("/v1/borrower-digest", json={"borrower_id": target})
+    assert [digest in response.json()["digests"] for digest in digests] == [False, True]
+
+
+def test_each_bank_rounds_its_own_position_up(bank: Bank, tmp_path: Path) -> None:
+    """Payments of $1,000.01 and $0.01 count as $1,050 and $50. The limit is $4,300."""
+    for policy, payment_cents, is_ok in [
+        ("mortgage", 320_000, True),
+        ("mortgage", 320_001, False),
+        ("default", 329_998, True),
+    ]:
+        application = build_application(1_000_000, payment_cents)
+        job = run_request(bank, borrower_id="carla", application=application, policy=policy)
+        assert job.verdict is not None and job.verdict.dti_ok == is_ok
+    job = run_request(bank, borrower_id="owner", application=REFINANCE, policy="mortgage")
+    request = {"borrower_id": "owner", "application": REFINANCE.to_document(), "policy": "mortgage"}
+    auditor = Auditor(
+        tmp_path, bank.client.get_jwks(), json.loads(MORTGAGE_POLICY_FILE.read_text())
+    )
+    assert job.verdict == APPROVED
+    assert auditor.list_unsigned_members(fetch_document(bank, job), request)
+
+
+@pytest.mark.parametrize(("policy", "count"), [("default", 4), ("mortgage", 32)])
+def test_exhausted_budget_says_when_to_retry(bank: Bank, policy: str, count: int) -> None:
+    request: Json = {"borrower_id": generate_id(), "policy": policy}
+    for _ in range(count):
+        assert run_request(bank, application=NEW_MORTGAGE, **request).verdict == APPROVED
+    body = request | {"application": NEW_MORTGAGE.to_document()}
+    response = bank.http.post("/v1/checks", json=body, headers={"Idempotency-Key": generate_id()})
+    assert (response.status_code, response.json()["reason"]) == (424, "budget_exhausted")
+    delay_seconds = int(response.headers["Retry-After"])
+    assert response.json()["retry_after_ms"] == 1000 * delay_seconds
+    assert delay_seconds == pytest.approx(WINDOW_SECONDS / count, abs=600)

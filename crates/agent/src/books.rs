@@ -73,14 +73,14 @@ impl Agent {
         }
     }
 
-    /// Returns the positions of `borrower_ids` in one book, and the claim under which `shard` admits it.
+    /// Returns the position of each check's `applicants` in one book, and the claim under which `shard` admits it.
     pub async fn read_book(
         &self,
-        borrower_ids: &[&BorrowerId],
+        applicants: &[&[&BorrowerId]],
         shard: ShardId,
     ) -> Result<Positions, LookupError> {
         let request = LookupRequest {
-            applicants: &Vec::from_iter(borrower_ids.chunks(1)),
+            applicants,
             funded_loans: &[],
         };
         let (Lookup { positions, .. }, book_claim) = self.read_joint_book(request, shard).await?;

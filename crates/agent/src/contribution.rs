@@ -196,7 +196,9 @@ fn check_request(
     } else if borrower_commitment != subject.borrower_commitment {
         "the borrower ID contradicts the header's borrower_commitment"
     } else {
-        return agent.check_approval(&subject.policy, header.policy_digest);
+        return agent
+            .check_approval(&subject.policy, header.policy_digest)
+            .map(drop);
     };
     Err(Refusal::InvalidRequest(cause))
 }
@@ -208,9 +210,9 @@ async fn seal_position(
     storage_time: &mut Duration,
 ) -> Result<ContributionResponse, Refusal> {
     let reader_masks = check_readers(agent, header).await?;
-    let (core, borrower_ids) = (&agent.contributor.core, [borrower_id]);
+    let (core, applicants) = (&agent.contributor.core, [&[borrower_id][..]]);
     // The book is in memory, so no wait depends on the borrower.
-    let lookup = agent.read_book(&borrower_ids, agent.get_job_shard(header.job_id).id);
+    let lookup = agent.read_book(&applicants, agent.get_job_shard(header.job_id).id);
     let positions = core.delay_meter.measure_wait(storage_time, lookup).await;
     let positions = positions.map_err(|error| core.log_error(&error, error.get_refusal()))?;
     core.report_if_unusable(&positions.amounts[0], header.submitter, header.job_id);

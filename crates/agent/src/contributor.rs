@@ -60,7 +60,8 @@ impl Contributor {
                 id.bank,
                 context.topology.clone(),
             )?,
-            core: bulwark_contributor::Contributor::new(id.bank, former_format),
+            core: bulwark_contributor::Contributor::new(id.bank, former_format)
+                .with_grid_multiplier(config.query_budget.grid_multiplier),
         })
     }
 

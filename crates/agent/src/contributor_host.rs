@@ -15,7 +15,7 @@ use bulwark_types::{
     borrower_id::PositionQuery,
     ids::{BankId, Digest, NodeId, ShardId, WorkerId},
     keys::RootSecret,
-    policy::PolicyId,
+    policy::{PolicyId, PositionGrid},
     time::Timestamp,
     topology::Topology,
 };
@@ -32,12 +32,16 @@ use crate::{
 pub const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Agent {
-    /// Checks that the bank has the policy file with `id` and `digest`.
-    pub fn check_approval(&self, id: &PolicyId, digest: Digest) -> Result<(), Refusal> {
-        if (self.get_policies().get_by_digest(&digest))
-            .is_some_and(|policy| policy.name == id.name && policy.version == id.version)
+    /// Checks that the bank has the policy file with `id` and `digest`, and returns its grid.
+    pub fn check_approval(
+        &self,
+        id: &PolicyId,
+        digest: Digest,
+    ) -> Result<Option<PositionGrid>, Refusal> {
+        if let Some(policy) = (self.get_policies().get_by_digest(&digest))
+            .filter(|policy| policy.name == id.name && policy.version == id.version)
         {
-            return Ok(());
+            return Ok(policy.position_grid);
         }
         Err(match self.select_policy(&id.name) {
             Err(PolicyUnavailable::VersionNotApproved { version, .. }) if version == id.version => {
@@ -77,7 +81,7 @@ impl Host for Agent {
         self.reachability.is_isolated()
     }
 
-    fn check_policy(&self, policy: &BatchPolicy) -> Result<(), Refusal> {
+    fn check_policy(&self, policy: &BatchPolicy) -> Result<Option<PositionGrid>, Refusal> {
         self.check_approval(&policy.id, policy.digest)
     }
 

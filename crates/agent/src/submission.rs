@@ -68,12 +68,20 @@ pub async fn submit_check(
     let result = match answer_retry(agent.find_previous_job(route).await, request_digest) {
         Some(result) => result,
         None if agent.uses_batches => submission.submit_to_leader().await,
-        None if submission.check.request.application.has_payoff() => Err(
-            SubmitError::InvalidField(FieldError::new("application", "a payoff needs batches")),
-        ),
         None if submission.check.request.options.hold.is_some() => Err(SubmitError::InvalidField(
             FieldError::new("hold", "needs batches"),
         )),
+        None if submission.check.request.application.has_payoff()
+            || submission.check.request.borrower_ids.len() > 1
+            || submission
+                .select_policy()
+                .is_ok_and(|policy| policy.position_grid.is_some()) =>
+        {
+            Err(SubmitError::InvalidField(FieldError::new(
+                "application",
+                "a payoff, a co-borrower or a grid needs batches",
+            )))
+        }
         None => submission.wait_for_result().await,
     };
     agent

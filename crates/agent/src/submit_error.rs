@@ -35,6 +35,8 @@ pub enum SubmitError {
         bank: BankId,
         reason: ContributionFailureReason,
         cause: String,
+        /// The seconds until its exhausted budget has a unit.
+        retry_after_seconds: Option<u32>,
         /// The candidate without which the bank would contribute.
         refused_candidate: Option<GroupId>,
     },

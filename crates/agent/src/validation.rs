@@ -129,7 +129,6 @@ impl Check {
 fn refuse_unsupported_fields(request: &RequestSecrets) -> Result<(), FieldError> {
     let options = &request.options;
     let unsupported_fields = [
-        ("co_borrower_ids", request.borrower_ids.len() > 1),
         ("priority", options.priority != Priority::Live),
         ("callback", !options.has_callback),
     ];

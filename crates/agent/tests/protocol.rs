@@ -30,6 +30,7 @@ fn encode_refusal(reason: ContributionFailureReason, detail: &str) -> Bytes {
     encode_reply(ContributionResponse::Refused(ContributionFailure {
         reason,
         detail,
+        retry_delay: None,
     }))
 }
 

@@ -4,7 +4,7 @@ mod charging;
 mod frame;
 mod refunds;
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU16, sync::Arc, time::Duration};
 
 use bulwark_messages::batch_api::MemberMessage;
 use bulwark_node::log_limit::LogLimit;
@@ -14,6 +14,7 @@ use bulwark_types::{
     batch::{BatchHeader, BatchInput, HashedInput},
     ids::{BankId, Digest, JobId, ShardId, WorkerId},
     keys::RootSecret,
+    policy::DEFAULT_GRID_MULTIPLIER,
     wire,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -72,6 +73,7 @@ pub struct Contributor {
     pub delay_meter: DelayMeter,
     /// The counters of contributions.
     pub metrics: ContributionMetrics,
+    grid_multiplier: NonZeroU16,
     error_log: LogLimit,
     cipher: KeyCache<BorrowerCipher>,
     sealer: KeyCache<Sealer>,
@@ -87,10 +89,19 @@ impl Contributor {
             signals: SiblingSignals::default(),
             delay_meter: DelayMeter::default(),
             metrics: ContributionMetrics::register(),
+            grid_multiplier: DEFAULT_GRID_MULTIPLIER,
             error_log: LogLimit::default(),
             cipher: KeyCache::default(),
             sealer: KeyCache::default(),
             inputs: Mutex::default(),
+        }
+    }
+
+    /// Sets the size of the budget for checks on the grid, as a multiple of the exact one.
+    pub fn with_grid_multiplier(self, grid_multiplier: NonZeroU16) -> Self {
+        Self {
+            grid_multiplier,
+            ..self
         }
     }
 

@@ -14,6 +14,7 @@ use bulwark_types::{
     borrower_id::PositionQuery,
     ids::{BankId, SeedTableId, ShardId, WorkerId},
     keys::RootSecret,
+    policy::PositionGrid,
     time::Timestamp,
     topology::Topology,
 };
@@ -32,10 +33,10 @@ pub struct GroupReaders {
     pub table_id: Option<SeedTableId>,
 }
 
-/// The positions of several borrowers in one version of the book.
+/// The positions of several checks in one version of the book.
 #[derive(Default)]
 pub struct Positions {
-    /// For each borrower. An amount out of range makes that borrower's check fail.
+    /// For each check. An amount out of range makes it fail.
     pub amounts: Zeroizing<Vec<[u64; VALUE_COUNT]>>,
     /// `None` for a source that is always current.
     pub book_claim: Option<BookClaim>,
@@ -67,8 +68,8 @@ pub trait Host {
     /// Returns whether the agent's heartbeats let any consortium-wide check omit it.
     fn is_isolated(&self) -> bool;
 
-    /// Checks that the bank has approved `policy`.
-    fn check_policy(&self, policy: &BatchPolicy) -> Result<(), Refusal>;
+    /// Checks that the bank has approved `policy`, and returns its grid.
+    fn check_policy(&self, policy: &BatchPolicy) -> Result<Option<PositionGrid>, Refusal>;
 
     /// Waits until the root secret may be used for the jobs of `shard`.
     async fn wait_for_verified_secret(&self, shard: ShardId) -> Result<(), Refusal>;

@@ -6,6 +6,7 @@ use bulwark_messages::{
 };
 use bulwark_sealing::{DecryptError, SealError};
 use bulwark_types::{
+    applicants::ApplicantError,
     batch::RowSet,
     borrower_id::BorrowerIdError,
     ids::{Digest, GroupId, ShardId},
@@ -25,6 +26,8 @@ pub enum Refusal {
     InvalidRequest(&'static str),
     #[error("the request is invalid: {0}")]
     InvalidBorrowerId(#[from] BorrowerIdError),
+    #[error("the request is invalid: {0}")]
+    InvalidApplicants(#[from] ApplicantError),
     #[error("the request is invalid: {0}")]
     InvalidSubject(#[from] SubjectError),
     #[error("it has not approved the policy with digest {0}")]
@@ -90,9 +93,10 @@ impl Refusal {
     /// Returns the name in problem documents, audit lines and metrics.
     pub fn get_reason(&self) -> ContributionFailureReason {
         match self {
-            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
-                ContributionFailureReason::InvalidRequest
-            }
+            Self::InvalidRequest(_)
+            | Self::InvalidBorrowerId(_)
+            | Self::InvalidApplicants(_)
+            | Self::InvalidSubject(_) => ContributionFailureReason::InvalidRequest,
             Self::PolicyNotApproved(_) | Self::MissingPolicyVersion(_) => {
                 ContributionFailureReason::PolicyNotApproved
             }
@@ -128,6 +132,7 @@ impl From<Refusal> for ContributionFailure {
         Self {
             reason: refusal.get_reason(),
             detail: refusal.to_string(),
+            retry_delay: None,
         }
     }
 }

@@ -7,6 +7,8 @@ mod level;
 mod losses;
 mod peak;
 
+use std::num::NonZeroU16;
+
 use bulwark_types::{
     ids::{BankId, Digest},
     time::Timestamp,
@@ -15,7 +17,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
     bucket::{Bucket, Charge, ChargeState, Denial, JobRequest},
-    level::{Level, Limits},
+    level::{Cost, Level, Limits},
     losses::Losses,
     peak::Peak,
 };
@@ -48,6 +50,26 @@ pub struct BudgetKeys {
     pub reduced_key: BucketKey,
     /// Identifies the schemes under which `key` was derived.
     pub format_hash: Option<u32>,
+    /// Set for the budget of checks on the grid, of which this many take one unit.
+    pub grid_multiplier: Option<NonZeroU16>,
+}
+
+impl BudgetKeys {
+    /// Returns the keys of the second budget. It has the first one's capacity and cheaper queries, so shares,
+    /// floors, fences and losses apply to both alike. The keys are pseudorandom, so a flipped bit gives an unused one.
+    pub fn select_grid_budget(mut self, multiplier: NonZeroU16) -> Self {
+        // No earlier release has counted such a query.
+        (self.spelled_keys, self.former_keys) = Default::default();
+        for key in (self.inherited_keys.iter_mut()).chain([&mut self.key, &mut self.reduced_key]) {
+            key[size_of::<BankId>()] ^= 1;
+        }
+        self.grid_multiplier = Some(multiplier);
+        self
+    }
+
+    fn get_cost(&self) -> Cost {
+        self.grid_multiplier.map_or(Cost::UNIT, Cost)
+    }
 }
 
 /// One submitter's request about one borrower.
@@ -67,6 +89,7 @@ pub struct Payment {
     pub charged_at: Timestamp,
     /// Whether it is a later attempt of a charged job.
     pub may_exceed_capacity: bool,
+    pub cost: Cost,
 }
 
 /// A kind of value in the table. Holds and further budgets are further kinds.
@@ -267,6 +290,25 @@ impl<T: Table> Budgets<'_, T> {
         Ok(peak)
     }
 
+    /// Returns the bucket of `keys` with its losses, their new charges, its peak and its floor.
+    fn load_budget(&mut self, keys: &BudgetKeys) -> Result<(Bucket, Vec<Charge>, Peak, Level)> {
+        let (mut bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
+        let lost_charges = (self.losses).add_to_bucket(Some(&keys.key), &mut bucket, self.limits);
+        let floor = (self.floor).raise_to(
+            peak.get_inherited_level(&keys.key),
+            self.limits.get_capacity(),
+        );
+        Ok((bucket, lost_charges, peak, floor))
+    }
+
+    /// Returns the seconds until time alone makes room for a query of `keys`, or `None` if it never will.
+    pub fn compute_retry_delay(&mut self, keys: &BudgetKeys) -> Result<Option<u32>> {
+        let ((bucket, _, _, floor), capacity) =
+            (self.load_budget(keys)?, self.limits.get_capacity());
+        let level = floor.raise_to(self.get_level(&bucket), capacity);
+        Ok(capacity.compute_drain_seconds(level.query_count + keys.get_cost().count_units()))
+    }
+
     /// Decides on `query`, and with `is_committed` counts it. A new charge gets `sequence`.
     pub fn charge_query(
         &mut self,
@@ -274,17 +316,16 @@ impl<T: Table> Budgets<'_, T> {
         sequence: u64,
         is_committed: bool,
     ) -> Result<Result<Payment, Denial>> {
-        let (mut bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
-        let lost_charges = (self.losses).add_to_bucket(Some(&keys.key), &mut bucket, self.limits);
-        let capacity = self.limits.get_capacity();
-        let floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
+        let (bucket, lost_charges, peak, floor) = self.load_budget(keys)?;
+        let (capacity, cost) = (self.limits.get_capacity(), keys.get_cost());
         Ok(
-            match bucket.build_charge(request, sequence, floor, self.limits) {
+            match bucket.build_charge(request, cost, sequence, floor, self.limits) {
                 Ok(charge) => {
                     let payment = Payment {
                         sequence: charge.sequence,
                         charged_at: charge.floor.time,
                         may_exceed_capacity: bucket.has_earlier_attempt(&charge),
+                        cost,
                     };
                     if is_committed {
                         if !lost_charges.is_empty() {
@@ -297,7 +338,7 @@ impl<T: Table> Budgets<'_, T> {
                 }
                 // The submitter's own queries must not read as an outage.
                 Err(Denial::Exhausted(_))
-                    if !capacity.can_hold(self.floor.query_count + 1.0)
+                    if !capacity.can_hold(self.floor.query_count + cost.count_units())
                         && bucket.count_selected(self.floor.time, self.limits, |charge| {
                             !self.losses.has_charge(charge)
                         }) == 0.0 =>

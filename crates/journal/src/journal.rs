@@ -49,7 +49,7 @@ pub struct Settings {
     pub retention_days: Option<NonZeroUsize>,
 }
 
-/// One request and its answer.
+/// One applicant of a request, and the answer.
 #[derive(Debug, Clone)]
 pub struct Row {
     /// The digest of the job's policy.
@@ -298,7 +298,12 @@ impl Journal {
     pub fn append_rows(&mut self, rows: &[Row]) -> Result<Vec<Result<Option<Ticket>, Denial>>> {
         let decisions = rows
             .iter()
-            .map(|row| self.stage_row(row))
+            .map(|row| {
+                let decision = self.stage_check(std::slice::from_ref(row))?;
+                Ok(decision
+                    .map(|mut tickets| tickets.pop())
+                    .map_err(|(_, denial)| denial))
+            })
             .collect::<Result<_>>()?;
         self.sync_rows()?;
         Ok(decisions)

@@ -378,7 +378,7 @@ impl Siblings {
         let min_count = if is_retry {
             0.0
         } else {
-            floor.query_count + 1.0
+            floor.query_count + ticket.payment.cost.count_units()
         };
         if !limits.get_capacity().can_hold(query_count.max(min_count))
             && !ticket.payment.may_exceed_capacity
@@ -407,7 +407,8 @@ impl Siblings {
             Some(Detached) if !bucket.is_within_share(last_id.0, floor.time, limits) => {
                 self.requested_keys.insert(&ticket.key);
                 Release::AwaitsFence {
-                    has_share: (limits.compute_share(self.agent_index)).can_hold(lost_count + 1.0),
+                    has_share: (limits.compute_share(self.agent_index))
+                        .can_hold(lost_count + ticket.payment.cost.count_units()),
                 }
             }
             _ => Release::Granted,

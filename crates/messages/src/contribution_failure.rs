@@ -1,5 +1,6 @@
 //! Why a check has no contribution from a bank.
 
+use bulwark_types::subject::SealedRetryDelay;
 use serde::{Deserialize, Serialize};
 
 /// Why a submitter has no contribution from a bank.
@@ -9,6 +10,8 @@ pub struct ContributionFailure {
     pub reason: ContributionFailureReason,
     /// The cause, for a person.
     pub detail: String,
+    /// For an exhausted budget that time will restore.
+    pub retry_delay: Option<SealedRetryDelay>,
 }
 
 /// The kind of a contributor's failure. Later versions may add values.

@@ -5,13 +5,14 @@ mod postgresql;
 use std::{
     fmt,
     net::{IpAddr, SocketAddr},
-    num::{NonZeroU64, NonZeroUsize},
+    num::{NonZeroU16, NonZeroU64, NonZeroUsize},
     path::PathBuf,
 };
 
 use anyhow::{Context, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use bulwark_messages::ledger_api::WebhookSetting;
+use bulwark_types::policy::DEFAULT_GRID_MULTIPLIER;
 use hyper::Uri;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -238,6 +239,8 @@ pub struct QueryBudgetConfig {
     pub max_query_count: u32,
     /// The time in which an exhausted budget is fully restored, at a constant rate.
     pub window_seconds: u32,
+    /// The size of the second budget, for policies with a `position_grid`, as a multiple of `max_query_count`.
+    pub grid_multiplier: NonZeroU16,
     /// Has no effect, since every charge is synced. The files of 1ae7cd0 and earlier releases can have it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reserved_query_count: Option<u32>,
@@ -259,6 +262,7 @@ impl Default for QueryBudgetConfig {
         Self {
             max_query_count: 3,
             window_seconds: 30 * 24 * 3600,
+            grid_multiplier: DEFAULT_GRID_MULTIPLIER,
             reserved_query_count: None,
         }
     }

@@ -136,6 +136,20 @@ impl BorrowerCipher {
         borrower: &EncryptedBorrower,
         key: &WrappedKey,
     ) -> Result<Zeroizing<Vec<String>>, DecryptError> {
+        Ok(self
+            .decrypt_with_salt(topology, header, row, borrower, key)?
+            .1)
+    }
+
+    /// Like [`Self::decrypt_borrowers`], and also returns the salt.
+    pub fn decrypt_with_salt(
+        &mut self,
+        topology: &Topology,
+        header: &BatchHeader,
+        row: &BatchRow,
+        borrower: &EncryptedBorrower,
+        key: &WrappedKey,
+    ) -> Result<(BorrowerSalt, Zeroizing<Vec<String>>), DecryptError> {
         const SALT_LENGTH: usize = size_of::<BorrowerSalt>();
         if !(SALT_LENGTH..=EncryptedBorrower::MAX_LENGTH).contains(&borrower.0.len()) {
             return Err(DecryptError::Invalid);
@@ -149,7 +163,10 @@ impl BorrowerCipher {
         if compute_sha256(&plaintext[..SALT_LENGTH + list.len()]) != row.borrower_commitment {
             return Err(DecryptError::Invalid);
         }
-        split_ids(list)
+        Ok((
+            BorrowerSalt(array::from_fn(|index| plaintext[index])),
+            split_ids(list)?,
+        ))
     }
 
     /// During a rotation, either bank can have used another key than the other's topology lists first.

@@ -285,7 +285,15 @@ impl OpenRow<'_> {
         {
             return RowError::ContributorNotReady(bank, detail);
         }
-        RowError::Contributor(bank, ContributionFailure { reason, detail })
+        RowError::Contributor(
+            bank,
+            ContributionFailure {
+                reason,
+                detail,
+                retry_delay: (absence.failure.and_then(RowFailure::get_cause))
+                    .and_then(|cause| cause.retry_delay),
+            },
+        )
     }
 }
 

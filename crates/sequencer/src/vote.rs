@@ -21,6 +21,7 @@ pub(crate) fn parse_vote(response: &[u8], kind: InputKind, rows: RowSet) -> Vote
             let failure = RowFailure::Refused(ContributionFailure {
                 reason: ContributionFailureReason::InvalidResponse,
                 detail: "its response is malformed".into(),
+                retry_delay: None,
             });
             return Vote {
                 input_digest: None,
@@ -52,6 +53,7 @@ pub(crate) fn parse_vote(response: &[u8], kind: InputKind, rows: RowSet) -> Vote
         let failure = RowFailure::UnusableGroup(ContributionFailure {
             reason: ContributionFailureReason::InvalidCandidates,
             detail: "too few members of the group can read its input".into(),
+            retry_delay: None,
         });
         failures.push((sealed_rows, failure));
     }

@@ -1,12 +1,14 @@
 //! Named, versioned policies, and the set that an operator has approved.
 
 mod directory;
+mod grid;
 
 use std::{collections::BTreeMap, fmt, io, path::PathBuf, sync::Arc};
 
 use bulwark_programs::loan::{self, LoanPolicy};
 use serde::{Deserialize, Serialize};
 
+pub use self::grid::{DEFAULT_GRID_MULTIPLIER, PositionGrid};
 pub use crate::subject::PolicyId;
 use crate::{
     ids::Digest,
@@ -34,6 +36,9 @@ pub struct PolicyFile {
     pub version: u32,
     /// The limits and scenarios.
     pub rules: LoanPolicy,
+    /// Makes each contributor round its position up, and charge its larger query budget.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position_grid: Option<PositionGrid>,
 }
 
 impl Default for PolicyFile {
@@ -43,6 +48,7 @@ impl Default for PolicyFile {
             name: DEFAULT_POLICY_NAME.to_owned(),
             version: 2,
             rules: loan::build_default_policy(),
+            position_grid: None,
         }
     }
 }
@@ -59,6 +65,18 @@ pub enum PolicyError {
     /// A limit is out of bounds.
     #[error(transparent)]
     InvalidRules(#[from] loan::PolicyError),
+    /// A step of the grid is too small.
+    #[error(
+        "position_grid must have balance_cents of at least {} and monthly_payment_cents of at least {}",
+        grid::MIN_GRID.balance_cents,
+        grid::MIN_GRID.monthly_payment_cents
+    )]
+    GridTooFine,
+    /// Totals on two grids would together disclose more than either.
+    #[error(
+        "policies {0} and {1} have different values of position_grid, and a consortium can have only one"
+    )]
+    SecondGrid(PolicyId, PolicyId),
     /// Two different policies have one name and version.
     #[error("two different policies are {0:?} version {1}")]
     Duplicate(String, u32),
@@ -93,6 +111,8 @@ pub struct Policy {
     pub version: u32,
     /// The limits and scenarios.
     pub rules: LoanPolicy,
+    /// `None` for exact positions.
+    pub position_grid: Option<PositionGrid>,
     /// Identifies the policy in jobs and receipts.
     pub digest: Digest,
 }
@@ -109,11 +129,15 @@ impl Policy {
             return Err(PolicyError::InvalidName);
         }
         file.rules.validate()?;
+        if file.position_grid.is_some_and(|grid| !grid.is_valid()) {
+            return Err(PolicyError::GridTooFine);
+        }
         let digest = compute_sha256(&serde_json::to_vec(&file)?);
         Ok(Self {
             name: file.name,
             version: file.version,
             rules: file.rules,
+            position_grid: file.position_grid,
             digest,
         })
     }
@@ -125,6 +149,7 @@ impl Policy {
             name: self.name.clone(),
             version: self.version,
             rules: self.rules.clone(),
+            position_grid: self.position_grid,
         }
     }
 
@@ -181,6 +206,13 @@ impl PolicySet {
         if self.iter().any(is_conflict) {
             return Err(PolicyError::Duplicate(policy.name, policy.version));
         }
+        let has_other_grid = |other: &&Arc<Policy>| {
+            (other.position_grid.zip(policy.position_grid))
+                .is_some_and(|(first, second)| first != second)
+        };
+        if let Some(other) = self.iter().find(has_other_grid) {
+            return Err(PolicyError::SecondGrid(other.get_id(), policy.get_id()));
+        }
         self.policies.insert(policy.digest, Arc::new(policy));
         Ok(())
     }
@@ -207,5 +239,39 @@ impl PolicySet {
     /// Iterates over all versions of all policies.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Policy>> {
         self.policies.values()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_policy(name: &str, monthly_payment_cents: u32) -> Result<Policy, PolicyError> {
+        Policy::new(PolicyFile {
+            name: name.into(),
+            position_grid: Some(PositionGrid {
+                balance_cents: 100_000,
+                monthly_payment_cents,
+            }),
+            ..PolicyFile::default()
+        })
+    }
+
+    #[test]
+    fn approved_policies_have_one_grid_that_is_not_too_fine() {
+        assert!(matches!(
+            build_policy("a", 999),
+            Err(PolicyError::GridTooFine)
+        ));
+        let mut policies = PolicySet::default();
+        for policy in [
+            Policy::new(PolicyFile::default()),
+            build_policy("a", 5000),
+            build_policy("b", 5000),
+        ] {
+            policies.insert(policy.unwrap()).unwrap();
+        }
+        let result = policies.insert(build_policy("c", 5001).unwrap());
+        assert!(matches!(result, Err(PolicyError::SecondGrid(..))));
     }
 }

@@ -114,6 +114,34 @@ impl BorrowerSalt {
     }
 }
 
+/// The seconds until an exhausted budget has a unit. They date an earlier check, so a leader that could read
+/// them would link two jobs of one borrower. Only a bank that knows the borrower has the key, which is its salt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedRetryDelay {
+    nonce: [u8; 8],
+    ciphertext: [u8; 8],
+}
+
+impl BorrowerSalt {
+    fn apply_pad(&self, nonce: [u8; 8], bytes: [u8; 8]) -> [u8; 8] {
+        let pad = blake3::keyed_hash(&self.0, &nonce);
+        std::array::from_fn(|index| bytes[index] ^ pad.as_bytes()[index])
+    }
+
+    /// Encrypts `seconds` under the random `nonce`.
+    pub fn seal_retry_delay(&self, seconds: u32, nonce: [u8; 8]) -> SealedRetryDelay {
+        let ciphertext = self.apply_pad(nonce, u64::from(seconds).to_le_bytes());
+        SealedRetryDelay { nonce, ciphertext }
+    }
+
+    /// Returns `None` if `delay` is for another request, such as a concurrent one with the same idempotency key.
+    pub fn open_retry_delay(&self, delay: SealedRetryDelay) -> Option<u32> {
+        u64::from_le_bytes(self.apply_pad(delay.nonce, delay.ciphertext))
+            .try_into()
+            .ok()
+    }
+}
+
 impl RequestKey {
     /// Returns the subject of a check with named contributors whose job has `candidates`.
     pub fn build_subject(

@@ -30,6 +30,9 @@ _POLICY_MEMBERS = (
     "name",
     "version",
     "rules",
+    "position_grid",
+    "balance_cents",
+    "monthly_payment_cents",
     "rate_shock_bps",
     "max_dti_bps",
     "max_exposure_months",
@@ -127,7 +130,9 @@ def _has_same_options(
 def _sort_policy_members(value: Any) -> Any:
     if isinstance(value, Mapping):
         names = sorted(value, key=_POLICY_MEMBERS.index)
-        return {name: _sort_policy_members(value[name]) for name in names}
+        return {
+            name: _sort_policy_members(value[name]) for name in names if value[name] is not None
+        }
     return list(map(_sort_policy_members, value)) if isinstance(value, list) else value
 
 

@@ -25,11 +25,11 @@ async fn decide_and_record(
     let result = build_contribution(agent, sender, request, &mut query, storage_time).await;
     let hasher = BorrowerHasher::new(&agent.get_secret(), &agent.get_topology().settings);
     let requests = vec![RowRequest {
-        row: Row {
+        applicants: vec![Row {
             policy_digest: header.policy_digest,
             audit: hasher.build_audit_row(sender, header.job_id, &request.borrower_id),
             query,
-        },
+        }],
         refusal: result.as_ref().err().cloned(),
     }];
     let deferral = CancellationToken::new();

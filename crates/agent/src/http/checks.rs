@@ -93,7 +93,7 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
         (status = 410, description = "A recovery has lost the outcome of job `job_id`, which is not charged."),
         (status = 413, description = "The body exceeds 16 KiB."),
         (status = 422, description = "`field` is invalid, or the key was used with another body."),
-        (status = 424, description = "The contributor `bank` did not answer, or refused, for `reason`, and the check cannot go ahead without it."),
+        (status = 424, description = "The contributor `bank` did not answer, or refused, for `reason`, and the check cannot go ahead without it. An exhausted budget has `Retry-After`."),
         (status = 429, description = "The job could not finish in time. See `Retry-After`."),
         (status = 503, description = "The outcome is unknown. Retry with the same key."),
     )

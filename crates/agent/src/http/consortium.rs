@@ -7,7 +7,7 @@ use bulwark_contributor::BorrowerHasher;
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_types::{
     ids::{BankId, Digest, ShardId},
-    policy::{Policy, PolicyFile},
+    policy::{Policy, PolicyFile, PositionGrid},
     receipt::Jwks,
 };
 use futures::future::{join_all, try_join_all};
@@ -98,6 +98,9 @@ pub struct PolicyDocument {
     min_passed_scenarios: u32,
     /// The stress scenarios.
     scenarios: Vec<ScenarioDocument>,
+    /// The steps to which each bank rounds its position up. Absent if positions are exact.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position_grid: Option<PositionGrid>,
     /// The multiplication triples of a check with one contributor.
     triple_count: u64,
     /// The policy's file, whose digest is `digest`. A verifier needs it for a request with a payoff.
@@ -130,6 +133,7 @@ impl PolicyDocument {
             max_exposure_months: rules.max_exposure_months,
             min_passed_scenarios: rules.min_passed_scenarios,
             scenarios: scenarios.collect(),
+            position_grid: policy.position_grid,
             triple_count: policy.count_blocks() * BLOCK_TRIPLE_COUNT,
             file: policy.build_file(),
         }

@@ -1,5 +1,7 @@
 //! Errors as RFC 9457 problem documents.
 
+use std::num::NonZeroU64;
+
 use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
@@ -88,9 +90,10 @@ pub struct Problem {
     /// The job whose outcome is lost. Every 410 has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     job_id: Option<JobId>,
-    /// A finer `Retry-After`.
+    /// A finer `Retry-After`, of a 429 or of a 424 for an exhausted budget.
     #[serde(skip_serializing_if = "Option::is_none")]
-    retry_after_ms: Option<u32>,
+    #[schema(value_type = Option<u64>)]
+    retry_after_ms: Option<NonZeroU64>,
 }
 
 impl Problem {
@@ -120,7 +123,7 @@ impl Problem {
 
     pub fn from_overload(detail: impl ToString, retry_after_ms: u32) -> Self {
         Self {
-            retry_after_ms: Some(retry_after_ms),
+            retry_after_ms: NonZeroU64::new(retry_after_ms.max(1).into()),
             ..Self::new(ProblemCode::Overloaded, detail)
         }
     }
@@ -179,7 +182,15 @@ impl From<SubmitError> for Problem {
             SubmitError::Overloaded { retry_after_ms } => {
                 Self::from_overload(error, retry_after_ms)
             }
-            SubmitError::Contributor { bank, reason, .. } => Self {
+            SubmitError::Contributor {
+                bank,
+                reason,
+                retry_after_seconds,
+                ..
+            } => Self {
+                // The other banks have charged the same check a moment later.
+                retry_after_ms: retry_after_seconds
+                    .and_then(|seconds| NonZeroU64::new(1000 * (u64::from(seconds) + 1))),
                 bank: Some(bank),
                 reason: Some(reason),
                 ..Self::new(ProblemCode::ContributorFailed, error)
@@ -199,15 +210,14 @@ impl IntoResponse for Problem {
         let headers = response.headers_mut();
         let content_type = HeaderValue::from_static(PROBLEM_CONTENT_TYPE);
         headers.insert(header::CONTENT_TYPE, content_type);
-        match self.code {
-            ProblemCode::Unauthorized => {
-                headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-            }
-            ProblemCode::Overloaded | ProblemCode::Unavailable => {
-                let seconds = self.retry_after_ms.unwrap_or(0).div_ceil(1000).max(1);
-                headers.insert(header::RETRY_AFTER, seconds.into());
-            }
-            _ => {}
+        if self.code == ProblemCode::Unauthorized {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if self.retry_after_ms.is_some()
+            || self.code.get_status() == StatusCode::SERVICE_UNAVAILABLE
+        {
+            let seconds = self.retry_after_ms.map_or(1, |ms| ms.get().div_ceil(1000));
+            headers.insert(header::RETRY_AFTER, seconds.into());
         }
         response
     }

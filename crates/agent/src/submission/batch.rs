@@ -54,6 +54,7 @@ impl Submission {
             Err(error) => return self.find_saved_job(shard).await.unwrap_or(Err(error)),
         };
         let job_id = submission.header.job_id;
+        let request_key = agent.get_secret().derive_request_key(&submission.header);
         tracing::debug!(target: "timeline", job = %job_id, submission_id = %self.job_id, "check sent");
         match self
             .send_submission(shard, submission, had_unknown_outcome)
@@ -74,6 +75,10 @@ impl Submission {
                 bank,
                 reason: failure.reason,
                 cause: failure.detail,
+                retry_after_seconds: failure.retry_delay.and_then(|delay| {
+                    let salt = request_key.derive_salt(self.check.request.options.get_hold_id());
+                    salt.open_retry_delay(delay)
+                }),
                 refused_candidate: None,
             }),
             CheckAnswer::Unavailable(cause) => Err(SubmitError::Unknown(cause)),

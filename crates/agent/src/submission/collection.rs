@@ -386,6 +386,7 @@ impl<'a> Collection<'a> {
             bank,
             reason,
             cause: cause + note,
+            retry_after_seconds: None,
             refused_candidate: self.refused_candidates.get(&bank).copied(),
         }
     }

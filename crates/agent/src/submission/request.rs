@@ -226,6 +226,7 @@ fn decode_reply(payload: &[u8]) -> ContributionReply {
         ContributionResponse::Refused(ContributionFailure {
             reason: ContributionFailureReason::InvalidResponse,
             detail: "its response is malformed".into(),
+            retry_delay: None,
         })
         .into()
     })

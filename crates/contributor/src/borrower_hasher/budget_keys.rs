@@ -57,6 +57,7 @@ impl BorrowerHasher {
                 .collect(),
             reduced_key: build_key(&reduced_text),
             format_hash: self.format_hash,
+            grid_multiplier: None,
         }
     }
 }

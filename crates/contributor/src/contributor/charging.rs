@@ -2,8 +2,10 @@
 //!
 //! All rows of a call share one journal frame, one sync and one exchange with each sibling. A refund or a
 //! fence concerns single rows, so the caller decides for how long the others wait for those.
+//!
+//! A joint check is one row with a budget for each applicant. It is charged to all of them or to none.
 
-use std::{mem::take, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use bulwark_journal::{
     Denial, Journal, JournalError, Outcome, Release, Row, Table, Ticket,
@@ -42,48 +44,51 @@ impl Decision {
 
 /// A row that has passed every check but the budget's, or has failed one.
 pub struct RowRequest {
-    /// Its audit line's `outcome` is ignored.
-    pub row: Row,
+    /// One for each applicant. The `outcome` of their audit lines is ignored.
+    pub applicants: Vec<Row>,
     /// An exhausted budget takes precedence, so that its submitter learns nothing across an outage.
     pub refusal: Option<Refusal>,
 }
 
 enum Stage {
     Unstaged,
-    Denied(Denial),
+    /// By the budget of the applicant with this index.
+    Denied(usize, Denial),
     /// With the journal's last decision, if any.
-    Unreleased(Ticket, Option<Release>),
+    Unreleased(Vec<Ticket>, Option<Release>),
     Decided,
 }
 
 struct PendingRow {
-    row: Row,
+    applicants: Vec<Row>,
     /// Tentative until the stage is `Decided`.
     decision: Decision,
     stage: Stage,
-    /// Set once the ledger has been asked for refunds: the refusal if the budget is still exhausted.
-    exhaustion_refusal: Option<Refusal>,
+    /// For each applicant for whom the ledger has been asked for refunds: the refusal if that budget is still exhausted.
+    exhaustion_refusals: BTreeMap<usize, Refusal>,
 }
 
 impl PendingRow {
     fn get_decision(&self) -> Decision {
         match self.stage {
-            Stage::Unstaged | Stage::Denied(_) => Decision::Deferred,
+            Stage::Unstaged | Stage::Denied(..) => Decision::Deferred,
             Stage::Unreleased(..) | Stage::Decided => self.decision.clone(),
         }
     }
 
-    /// Leaves only an audit line with `decision` to be staged.
+    /// Leaves only audit lines with `decision` to be staged.
     fn drop_query(&mut self, decision: Decision) {
-        (self.decision, self.row.query) = (decision, None);
+        self.decision = decision;
+        self.applicants.iter_mut().for_each(|row| row.query = None);
     }
 
     fn stage_row(&mut self, journal: &mut Journal<impl Table>) -> Result<(), JournalError> {
-        self.row.audit.outcome = self.decision.get_outcome();
-        self.stage = match journal.stage_row(&self.row)? {
-            Ok(None) => Stage::Decided,
-            Ok(Some(ticket)) => Stage::Unreleased(ticket, None),
-            Err(denial) => Stage::Denied(denial),
+        let outcome = self.decision.get_outcome();
+        (self.applicants.iter_mut()).for_each(|row| row.audit.outcome = outcome);
+        self.stage = match journal.stage_check(&self.applicants)? {
+            Ok(tickets) if tickets.is_empty() => Stage::Decided,
+            Ok(tickets) => Stage::Unreleased(tickets, None),
+            Err((index, denial)) => Stage::Denied(index, denial),
         };
         Ok(())
     }
@@ -95,14 +100,17 @@ impl PendingRow {
         times: &LedgerTimes,
         is_timed_out: bool,
     ) -> Result<(), JournalError> {
-        if let Stage::Unstaged | Stage::Denied(_) = self.stage {
+        if let Stage::Unstaged | Stage::Denied(..) = self.stage {
             self.stage_row(journal)?;
         }
-        let refusal = match (&self.stage, &self.exhaustion_refusal) {
-            (Stage::Denied(Denial::NoUnits), _) => Refusal::NoBudgetUnits,
-            (Stage::Denied(Denial::CatchingUp), _) if is_timed_out => Refusal::CatchingUp,
-            (Stage::Denied(Denial::Exhausted(_)), Some(refusal)) => refusal.clone(),
-            (Stage::Denied(Denial::Exhausted(charges)), None)
+        let Stage::Denied(index, denial) = &self.stage else {
+            return Ok(());
+        };
+        let refusal = match (denial, self.exhaustion_refusals.get(index)) {
+            (Denial::NoUnits, _) => Refusal::NoBudgetUnits,
+            (Denial::CatchingUp, _) if is_timed_out => Refusal::CatchingUp,
+            (Denial::Exhausted(_), Some(refusal)) => refusal.clone(),
+            (Denial::Exhausted(charges), None)
                 if (charges.iter()).all(|charge| times.find_deciding_shard(charge).is_none()) =>
             {
                 Refusal::BudgetExhausted
@@ -113,17 +121,22 @@ impl PendingRow {
         self.stage_row(journal)
     }
 
-    /// Decides on the row's ticket. If its contribution will not leave, the charge is withdrawn.
+    /// Decides on the row's tickets. If its contribution will not leave, every charge is withdrawn.
     fn release_or_withdraw(
         &mut self,
         journal: &mut Journal<impl Table>,
         is_timed_out: bool,
         must_defer: bool,
     ) -> Result<(), JournalError> {
-        let Stage::Unreleased(ticket, _) = self.stage else {
+        let Stage::Unreleased(tickets, last_release) = &mut self.stage else {
             return Ok(());
         };
-        let decision = match journal.decide_release(ticket)? {
+        let releases: Vec<_> = (tickets.iter().map(|&ticket| journal.decide_release(ticket)))
+            .collect::<Result<_, _>>()?;
+        // Otherwise the row has the longest wait of its tickets.
+        let release =
+            (releases.into_iter()).max_by_key(|&release| (release == Release::Exhausted, release));
+        let decision = match release.unwrap_or(Release::Granted) {
             Release::Granted => {
                 self.stage = Stage::Decided;
                 return Ok(());
@@ -136,11 +149,11 @@ impl PendingRow {
             }),
             Release::AwaitsFence { .. } if must_defer => Decision::Deferred,
             release => {
-                self.stage = Stage::Unreleased(ticket, Some(release));
+                *last_release = Some(release);
                 return Ok(());
             }
         };
-        journal.withdraw_charge(ticket)?;
+        (tickets.iter()).try_for_each(|&ticket| journal.withdraw_charge(ticket))?;
         self.drop_query(decision);
         self.stage_row(journal)
     }
@@ -206,12 +219,12 @@ impl<H: Host> Charging<'_, H> {
                 row.stage_or_refuse(journal, &times, is_timed_out)
             };
             self.update_rows(stage_row, &mut before_sync).await?;
-            if !has_stage(&self.rows, |stage| matches!(stage, Stage::Denied(_))) {
+            if !has_stage(&self.rows, |stage| matches!(stage, Stage::Denied(..))) {
                 return Ok(());
             }
             // An agent that has just started needs one answer of a shard or a sibling, whatever the row.
             if has_stage(&self.rows, |stage| {
-                matches!(stage, Stage::Denied(Denial::CatchingUp))
+                matches!(stage, Stage::Denied(_, Denial::CatchingUp))
             }) {
                 drop(timeout_at(deadline, changes.changed()).await);
             } else if !self.ask_ledger().await {
@@ -266,28 +279,37 @@ impl<H: Host> Charging<'_, H> {
 
 impl Contributor {
     async fn ask_ledger(&self, host: &impl Host, pending: &mut PendingRow) {
-        let Some(query) = &mut pending.row.query else {
+        let Some(Row {
+            audit,
+            query: Some(query),
+            ..
+        }) = pending.applicants.first()
+        else {
             return;
         };
-        let (submitter, key) = (pending.row.audit.submitter, query.keys.key);
+        let (submitter, job_id) = (audit.submitter, query.request.job_id);
+        let queries = (pending.applicants.iter_mut()).flat_map(|row| &mut row.query);
         match &mut pending.stage {
-            Stage::Denied(Denial::NeedsHistory) => {
-                let shard = host.get_topology().get_job_shard(query.request.job_id);
+            Stage::Denied(_, Denial::NeedsHistory) => {
+                let shard = host.get_topology().get_job_shard(job_id);
                 match host.get_history_bounds(shard).await {
-                    Ok(history) => query.request.history = Some(history),
+                    Ok(history) => queries.for_each(|query| query.request.history = Some(history)),
                     Err(refusal) => pending.drop_query(Decision::Refused(refusal)),
                 }
             }
-            Stage::Denied(Denial::Exhausted(charges)) => {
+            Stage::Denied(index, Denial::Exhausted(charges)) => {
+                let key = Vec::from_iter(queries)[*index].keys.key;
                 let refund = self.refund_unused_charges(host, submitter, key, take(charges));
-                pending.exhaustion_refusal = Some(refund.await);
+                pending.exhaustion_refusals.insert(*index, refund.await);
             }
-            Stage::Unreleased(_, Some(Release::AwaitsFence { .. })) => {
-                let listing =
-                    host.run_journal(move |journal| journal.list_refundable_charges(&key));
-                if let Ok((charges, _)) = listing.await {
-                    self.refund_unused_charges(host, submitter, key, charges)
-                        .await;
+            Stage::Unreleased(tickets, Some(Release::AwaitsFence { .. })) => {
+                for key in Vec::from_iter(tickets.iter().map(|ticket| ticket.key)) {
+                    let listing =
+                        host.run_journal(move |journal| journal.list_refundable_charges(&key));
+                    if let Ok((charges, _)) = listing.await {
+                        self.refund_unused_charges(host, submitter, key, charges)
+                            .await;
+                    }
                 }
             }
             _ => {}
@@ -308,12 +330,12 @@ impl Contributor {
     ) -> Vec<Decision> {
         let rows = Vec::from_iter(requests.into_iter().map(|request| {
             PendingRow {
-                row: request.row,
+                applicants: request.applicants,
                 decision: request
                     .refusal
                     .map_or(Decision::Contributed, Decision::Refused),
                 stage: Stage::Unstaged,
-                exhaustion_refusal: None,
+                exhaustion_refusals: BTreeMap::new(),
             }
         }));
         let mut charging = Charging {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bulwark_journal::{JobRequest, Query, Row};
+use bulwark_journal::{BudgetKeys, JobRequest, Query, Row};
 use bulwark_messages::{
     batch_api::{PositionRequest, RowFailure, Vote},
     ledger_api::HistoryBounds,
@@ -13,15 +13,19 @@ use bulwark_messages::{
 use bulwark_sealing::{BorrowerCipher, DecryptError, SealError, Sealer, VALUE_COUNT};
 use bulwark_types::{
     MAX_ATTEMPT_COUNT, MAX_CONTRIBUTOR_COUNT,
+    applicants::MAX_APPLICANT_COUNT,
     batch::{BatchRow, MAX_ROW_COUNT, RowSet, WrappedKey},
     book::BookClaim,
     borrower_id::{BorrowerId, PositionQuery},
-    ids::Digest,
+    ids::{BankId, Digest},
+    policy::PositionGrid,
+    subject::{BorrowerSalt, SealedRetryDelay},
     time::Timestamp,
     topology::Topology,
 };
 use futures::future::join_all;
 use itertools::izip;
+use rand::Rng;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
@@ -37,9 +41,17 @@ use crate::{
     timing::MAX_TIME_TO_DEADLINE_MS,
 };
 
+/// Whose position a valid row asks for, and how precisely.
+struct Subject {
+    applicants: Vec<BorrowerId>,
+    grid: Option<PositionGrid>,
+    salt: BorrowerSalt,
+}
+
 struct CheckedRow {
-    row: Row,
-    borrower_id: Result<BorrowerId, Refusal>,
+    /// One for each ID, and one for a row without a readable ID.
+    journal_rows: Vec<Row>,
+    subject: Result<Subject, Refusal>,
 }
 
 /// What is sealed, unless the budget refuses it.
@@ -54,8 +66,8 @@ struct FramePositions {
 
 /// Applies `refusal` to those of `rows` that have no earlier one.
 fn refuse_rows<'a>(rows: impl IntoIterator<Item = &'a mut CheckedRow>, refusal: &Refusal) {
-    for row in rows.into_iter().filter(|row| row.borrower_id.is_ok()) {
-        row.borrower_id = Err(refusal.clone());
+    for row in rows.into_iter().filter(|row| row.subject.is_ok()) {
+        row.subject = Err(refusal.clone());
     }
 }
 
@@ -96,7 +108,27 @@ impl Contributor {
         Err(Refusal::InvalidRequest(cause))
     }
 
-    /// Decrypts each row's borrower, and makes the checks that need no I/O.
+    /// Returns the budget of each applicant. A bank can read its own book without probing, so it pays none.
+    fn list_budget_keys(
+        &self,
+        hasher: &BorrowerHasher,
+        submitter: BankId,
+        subject: &Subject,
+    ) -> Vec<BudgetKeys> {
+        let applicants = subject.applicants.iter().filter(|_| submitter != self.bank);
+        // A known co-borrower's amounts would shift the other's position against the grid.
+        let is_on_grid = subject.grid.is_some() && subject.applicants.len() == 1;
+        let derive_keys = |id| {
+            let keys = hasher.derive_budget_keys(submitter, id, self.former_format.as_ref());
+            match is_on_grid {
+                true => keys.select_grid_budget(self.grid_multiplier),
+                false => keys,
+            }
+        };
+        applicants.map(derive_keys).collect()
+    }
+
+    /// Decrypts each row's applicants, and makes the checks that need no I/O.
     fn check_rows(
         &self,
         host: &impl Host,
@@ -107,7 +139,7 @@ impl Contributor {
         let mut cipher =
             (self.cipher).lock_keys(&secret, || BorrowerCipher::new(self.bank, &secret));
         let plaintexts = Vec::from_iter(izip!(&header.rows, &request.borrowers, keys).map(
-            |(row, borrower, key)| cipher.decrypt_borrowers(&topology, header, row, borrower, key),
+            |(row, borrower, key)| cipher.decrypt_with_salt(&topology, header, row, borrower, key),
         ));
         drop(cipher);
         let hasher = BorrowerHasher::new(&secret, &topology.settings);
@@ -120,50 +152,56 @@ impl Contributor {
         // A request that has waited out a pause of this agent must not use up the budget.
         let time =
             (host.get_ledger_time(header.id.shard).unwrap_or_default()).max(request.ledger_time);
-        let parse_borrower = |row: &BatchRow, ids: Result<&[String], DecryptError>| {
-            self.check_row(&topology, request, row, time)?;
-            let [id] = ids? else {
-                return Err(Refusal::InvalidRequest(
-                    "the job must have exactly one borrower",
-                ));
+        let parse_subject =
+            |row: &BatchRow,
+             plaintext: &Result<(BorrowerSalt, Zeroizing<Vec<String>>), DecryptError>| {
+                self.check_row(&topology, request, row, time)?;
+                let (salt, ids) = plaintext.as_ref().map_err(|&error| error)?;
+                let grid = (policy_results.get(usize::from(row.policy_index)).cloned())
+                    .ok_or(Refusal::InvalidRequest("policy_index is out of range"))??;
+                let subject = Subject {
+                    applicants: topology.settings.parse_applicants(ids)?,
+                    grid,
+                    salt: salt.clone(),
+                };
+                (time <= row.deadline)
+                    .then_some(subject)
+                    .ok_or(Refusal::DeadlinePassed)
             };
-            (policy_results.get(usize::from(row.policy_index)).cloned())
-                .ok_or(Refusal::InvalidRequest("policy_index is out of range"))??;
-            let borrower_id = topology.settings.parse_borrower_id(id)?;
-            (time <= row.deadline)
-                .then_some(borrower_id)
-                .ok_or(Refusal::DeadlinePassed)
-        };
-        let check_row = |(row, ids): (&BatchRow, &Result<Zeroizing<Vec<String>>, DecryptError>)| {
-            let ids = ids
+        let unreadable_ids = [String::new()];
+        let check_row = |(row, plaintext)| {
+            let subject = parse_subject(row, plaintext);
+            let job_request = JobRequest {
+                job_id: row.get_submission_id(),
+                deadline: row.deadline,
+                attempt: row.attempt,
+                recovery_id: Some(header.id.recovery_id),
+                since: request.ledger_time,
+                history: Some(HistoryBounds {
+                    complete_since: request.history_complete_since,
+                    retention_ms: request.retention_ms,
+                }),
+            };
+            let mut queries = (subject.iter())
+                .flat_map(|subject| self.list_budget_keys(&hasher, row.submitter, subject))
+                .map(|keys| Query {
+                    keys,
+                    request: job_request,
+                });
+            let ids = plaintext
                 .as_ref()
-                .map(|ids| ids.as_slice())
-                .map_err(|&error| error);
-            let borrower_id = parse_borrower(row, ids);
-            // A bank can read its own book without probing.
-            let charged_id = (borrower_id.as_ref().ok()).filter(|_| row.submitter != self.bank);
-            let query = charged_id.map(|id| Query {
-                keys: hasher.derive_budget_keys(row.submitter, id, self.former_format.as_ref()),
-                request: JobRequest {
-                    job_id: row.get_submission_id(),
-                    deadline: row.deadline,
-                    attempt: row.attempt,
-                    recovery_id: Some(header.id.recovery_id),
-                    since: request.ledger_time,
-                    history: Some(HistoryBounds {
-                        complete_since: request.history_complete_since,
-                        retention_ms: request.retention_ms,
-                    }),
-                },
-            });
-            let audited_id = ids.unwrap_or_default().first().map_or("", String::as_str);
-            let policy = header.policies.get(usize::from(row.policy_index));
-            let row = Row {
+                .map_or(&unreadable_ids[..], |(_, ids)| ids);
+            let policy = header.get_policy(row);
+            let journal_rows = Vec::from_iter(ids.iter().take(MAX_APPLICANT_COUNT).map(|id| Row {
                 policy_digest: policy.map(|policy| policy.digest).unwrap_or_default(),
-                audit: hasher.build_audit_row(row.submitter, row.job_id, audited_id),
-                query,
-            };
-            CheckedRow { row, borrower_id }
+                audit: hasher.build_audit_row(row.submitter, row.job_id, id),
+                query: queries.next(),
+            }));
+            drop(queries);
+            CheckedRow {
+                journal_rows,
+                subject,
+            }
         };
         header.rows.iter().zip(&plaintexts).map(check_row).collect()
     }
@@ -177,12 +215,13 @@ impl Contributor {
         storage_time: &mut Duration,
     ) -> Result<FramePositions, Refusal> {
         let (header, shard) = (&request.header, request.header.id.shard);
-        if rows.iter().all(|row| row.borrower_id.is_err()) {
+        if rows.iter().all(|row| row.subject.is_err()) {
             return Ok(FramePositions::default());
         }
         if let Err(refusal) = host.wait_for_verified_secret(shard).await {
             // The keys of the budgets derive from that secret.
-            rows.iter_mut().for_each(|row| row.row.query = None);
+            (rows.iter_mut().flat_map(|row| &mut row.journal_rows))
+                .for_each(|row| row.query = None);
             return Err(refusal);
         }
         // Its heartbeats let any check omit an isolated bank, so none may get its contribution.
@@ -203,7 +242,7 @@ impl Contributor {
         }
         let queries = Vec::from_iter(rows.iter().zip(&header.rows).filter_map(|(checked, row)| {
             Some(PositionQuery {
-                applicants: std::slice::from_ref(checked.borrower_id.as_ref().ok()?),
+                applicants: &checked.subject.as_ref().ok()?.applicants,
                 own_job_id: (row.submitter == self.bank).then_some(row.job_id),
             })
         }));
@@ -211,11 +250,11 @@ impl Contributor {
         let lookup = host.look_up_positions(&queries, request);
         let positions = self.delay_meter.measure_wait(storage_time, lookup).await?;
         let mut amounts = positions.amounts.iter();
-        let amounts = rows.iter().map(|CheckedRow { row, borrower_id }| {
-            borrower_id.as_ref().ok()?;
-            let amounts = amounts.next().expect("each borrower has a position");
-            self.report_if_unusable(amounts, row.audit.submitter, row.audit.job_id);
-            Some(*amounts)
+        let amounts = rows.iter().zip(&header.rows).map(|(checked, row)| {
+            let grid = checked.subject.as_ref().ok()?.grid;
+            let &amounts = amounts.next().expect("each subject has a position");
+            self.report_if_unusable(&amounts, row.submitter, row.job_id);
+            Some(grid.map_or(amounts, |grid| grid.round_position(amounts)))
         });
         Ok(FramePositions {
             readers,
@@ -271,6 +310,26 @@ impl Contributor {
         charges.await.concat()
     }
 
+    /// Returns when the budgets of `subject` have room again, encrypted for its submitter.
+    async fn seal_retry_delay(
+        &self,
+        host: &impl Host,
+        submitter: BankId,
+        subject: &Subject,
+    ) -> Option<SealedRetryDelay> {
+        let hasher = BorrowerHasher::new(&host.get_secret(), &host.get_topology().settings);
+        let keys = self.list_budget_keys(&hasher, submitter, subject);
+        let (seconds, _) = (host
+            .run_journal(move |journal| journal.compute_retry_delay(&keys))
+            .await)
+            .ok()?;
+        Some(
+            subject
+                .salt
+                .seal_retry_delay(seconds?, host.create_rng().random()),
+        )
+    }
+
     /// Answers `CollectionRequest::SealPositions` from a replica of the batch's shard.
     pub async fn seal_positions(
         &self,
@@ -285,7 +344,7 @@ impl Contributor {
                 "it has too many rows, or not one borrower and one key for each",
             );
             let decisions = vec![Decision::Refused(refusal); row_count.min(MAX_ROW_COUNT)];
-            return build_vote(None, &FramePositions::default(), decisions);
+            return build_vote(None, &FramePositions::default(), decisions, &[]);
         }
         let (mut rows, mut storage_time) = (self.check_rows(host, request, keys), Duration::ZERO);
         let positions = (self
@@ -293,9 +352,9 @@ impl Contributor {
             .await)
             .inspect_err(|refusal| refuse_rows(&mut rows, refusal))
             .unwrap_or_default();
-        let requests = Vec::from_iter(rows.into_iter().map(|row| RowRequest {
-            row: row.row,
-            refusal: row.borrower_id.err(),
+        let requests = Vec::from_iter(rows.iter_mut().map(|row| RowRequest {
+            applicants: std::mem::take(&mut row.journal_rows),
+            refusal: row.subject.as_ref().err().cloned(),
         }));
         // A failed sync or a sibling can stop a row that is already sealed. The others then get a new input.
         let (mut sealed_rows, mut digest) = (RowSet::default(), Ok(None));
@@ -320,7 +379,19 @@ impl Contributor {
         }
         let submitters = header.rows.iter().map(|row| row.submitter);
         self.record_decisions(requested_at, submitters.zip(&decisions));
-        build_vote(digest.unwrap_or_default(), &positions, decisions)
+        let retry_delays =
+            izip!(&header.rows, &rows, &decisions).map(async |(row, checked, decision)| {
+                let is_exhausted = *decision == Decision::Refused(Refusal::BudgetExhausted);
+                let subject = checked.subject.as_ref().ok().filter(|_| is_exhausted)?;
+                self.seal_retry_delay(host, row.submitter, subject).await
+            });
+        let retry_delays = join_all(retry_delays).await;
+        build_vote(
+            digest.unwrap_or_default(),
+            &positions,
+            decisions,
+            &retry_delays,
+        )
     }
 }
 
@@ -328,6 +399,7 @@ fn build_vote(
     input_digest: Option<Digest>,
     positions: &FramePositions,
     decisions: Vec<Decision>,
+    retry_delays: &[Option<SealedRetryDelay>],
 ) -> Vote {
     let failures =
         decisions
@@ -335,7 +407,13 @@ fn build_vote(
             .enumerate()
             .filter_map(|(index, decision)| match decision {
                 Decision::Contributed => None,
-                Decision::Refused(refusal) => Some((index, refusal.into())),
+                Decision::Refused(refusal) => {
+                    let mut failure = RowFailure::from(refusal);
+                    if let RowFailure::Refused(cause) = &mut failure {
+                        cause.retry_delay = retry_delays.get(index).copied().flatten();
+                    }
+                    Some((index, failure))
+                }
                 Decision::Deferred => Some((index, RowFailure::Deferred)),
             });
     Vote {

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod budget;
+mod grid;
+mod joint;
 mod rows;
 mod siblings;
 mod support;

@@ -155,3 +155,56 @@ async fn agent_without_its_sibling_and_the_shard_votes_for_no_charged_row() {
     bank.run_tasks_during(async |[_, agent]| agent.exhaust_budget(1, 10).await)
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn joint_check_that_loses_a_race_for_one_budget_keeps_no_unit_of_the_other() {
+    let run_requests = async |[first, second]: &[TestAgent; 2]| {
+        let checks = [1, 2, 3].map(|job| first.build_check(1, job));
+        let joint_checks = [4, 5].map(|job| first.build_check(2, job).with_co_borrower(1));
+        assert_eq!(
+            tokio::join!(
+                first.collect_rows(&checks),
+                second.collect_rows(&joint_checks)
+            ),
+            (
+                vec![Contributed, Contributed, EXHAUSTED],
+                vec![Contributed, EXHAUSTED]
+            )
+        );
+        let checks = [6, 7, 8].map(|job| first.build_check(2, job));
+        assert_eq!(
+            second.collect_rows(&checks).await,
+            [Contributed, Contributed, EXHAUSTED]
+        );
+    };
+    TestBank::start().await.run_tasks_during(run_requests).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn agents_share_the_budget_on_the_grid_and_a_detached_one_has_its_part() {
+    let mut bank = TestBank::start().await;
+    let build_checks = |agent: &TestAgent, borrower, jobs: std::ops::Range<u8>| {
+        Vec::from_iter(jobs.map(|job| agent.build_check(borrower, job).with_grid()))
+    };
+    let answers = bank.run_tasks_during(async |[first, second]| {
+        let checks = build_checks(first, 1, 0..30);
+        let answers = tokio::join!(
+            first.collect_rows(&checks[..15]),
+            second.collect_rows(&checks[15..])
+        );
+        [answers.0, answers.1].concat()
+    });
+    assert_eq!(
+        answers
+            .await
+            .iter()
+            .filter(|&&answer| answer == Contributed)
+            .count(),
+        24
+    );
+    bank.are_agents_connected = false;
+    let answers = bank.run_tasks_during(async |[_, agent]| {
+        agent.collect_rows(&build_checks(agent, 2, 0..9)).await
+    });
+    assert_eq!(answers.await, [&[Contributed; 8][..], &[Deferred]].concat());
+}

@@ -21,10 +21,11 @@ use bulwark_messages::{
 use bulwark_sealing::{Sealer, testing::TestCluster};
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy, BatchRow, WrappedKey},
-    borrower_id::PositionQuery,
+    borrower_id::{BorrowerId, PositionQuery},
     ids::{BankId, Digest, GroupId, JobId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
-    policy::{Policy, PolicyFile},
+    policy::{Policy, PolicyFile, PositionGrid},
+    subject::BorrowerSalt,
     time::Timestamp,
     topology::Topology,
     wire,
@@ -43,12 +44,17 @@ pub const LEDGER_ROUND_TRIP: Duration = Duration::from_millis(20);
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time in which one of the three units is restored.
 pub const UNIT_TIME: Duration = Duration::from_secs(10 * 24 * 3600);
+const GRID_STEP: u32 = 10_000;
+const GRID_POLICY_DIGEST: Digest = Digest([2; 32]);
 const START_TIME: Timestamp = Timestamp(1_000_000_000);
 
 /// One row of a request by bank 1.
 #[derive(Clone, Copy)]
 pub struct Check {
     pub borrower: u64,
+    pub co_borrower: Option<u64>,
+    /// Whether it has the policy with a grid.
+    pub is_on_grid: bool,
     /// Each byte of the submission ID.
     pub job: u8,
     pub attempt: u8,
@@ -56,6 +62,28 @@ pub struct Check {
 }
 
 impl Check {
+    pub fn with_co_borrower(self, borrower: u64) -> Self {
+        Self {
+            co_borrower: Some(borrower),
+            ..self
+        }
+    }
+
+    pub fn with_grid(self) -> Self {
+        Self {
+            is_on_grid: true,
+            ..self
+        }
+    }
+
+    fn compute_position(&self) -> [u64; 3] {
+        let amounts = get_amounts(self.borrower + self.co_borrower.unwrap_or(0));
+        match self.is_on_grid {
+            true => amounts.map(|cents| cents.next_multiple_of(GRID_STEP.into())),
+            false => amounts,
+        }
+    }
+
     pub fn with_attempt(self, attempt: u8) -> Self {
         Self { attempt, ..self }
     }
@@ -170,6 +198,8 @@ impl TestAgent {
         let deadline = self.get_time().add_ms(TIMEOUT.as_millis() as u64);
         Check {
             borrower,
+            co_borrower: None,
+            is_on_grid: false,
             job,
             attempt: 0,
             deadline,
@@ -189,6 +219,10 @@ impl TestAgent {
             digest: Digest::default(),
             ..header.policies[0].clone()
         });
+        header.policies.push(BatchPolicy {
+            digest: GRID_POLICY_DIGEST,
+            ..header.policies[0].clone()
+        });
         let rng = &mut ChaCha8Rng::seed_from_u64(2);
         let add_row = |(index, check): (usize, &Check)| {
             let mut row = BatchRow {
@@ -197,13 +231,16 @@ impl TestAgent {
                 request_digest: Digest::default(),
                 deadline: check.deadline,
                 borrower_commitment: Digest::default(),
-                policy_index: 0,
+                policy_index: 2 * u8::from(check.is_on_grid),
                 named_contributors: None,
                 attempt: check.attempt,
             };
             // The mask between a submission ID and a job ID is its own inverse.
             row.job_id = row.get_submission_id();
-            let mut ids = [(); 2].map(|()| format!("b-{}", check.borrower));
+            let mut ids = [(); 2].map(|()| match check.co_borrower {
+                Some(other) => format!("b-{}+b-{other}", check.borrower),
+                None => format!("b-{}", check.borrower),
+            });
             edit_row(index, &mut row, &mut ids);
             header.rows.push(row);
             (self.cluster).encrypt_row_borrower(&mut header, index, [&ids[0], &ids[1]], BANK, rng)
@@ -225,10 +262,16 @@ impl TestAgent {
     pub async fn request_vote(&self, checks: &[Check], (request, keys): &Request) -> Vote {
         let vote = self.contributor.seal_positions(self, request, keys).await;
         let positions = Vec::from_iter(checks.iter().enumerate().map(|(index, check)| {
-            (find_failure(&vote, index).is_none()).then(|| get_amounts(check.borrower))
+            (find_failure(&vote, index).is_none()).then(|| check.compute_position())
         }));
         let expected_input = positions.iter().any(Option::is_some).then(|| {
-            let rng = &mut ChaCha8Rng::seed_from_u64(self.rng_count.get());
+            // Each retry delay has drawn a generator after the input.
+            let causes = vote
+                .failures
+                .iter()
+                .filter_map(|(_, failure)| failure.get_cause());
+            let delay_count = causes.filter(|cause| cause.retry_delay.is_some()).count() as u64;
+            let rng = &mut ChaCha8Rng::seed_from_u64(self.rng_count.get() - delay_count);
             let mut sealer = Sealer::new(BANK, &self.secret);
             let input = sealer.seal_positions(
                 &self.cluster.topology,
@@ -271,6 +314,21 @@ impl TestAgent {
         let mut request = self.build_request(checks, |_, _, _| {});
         request.0.may_wait = true;
         self.request_answers(checks, &request).await
+    }
+
+    /// Returns the seconds after which the refused `check` may be retried, as its submitter reads them.
+    pub async fn fetch_retry_delay(&self, check: Check) -> Option<u32> {
+        let request = self.build_request(&[check], |_, _, _| {});
+        let vote = self.request_vote(&[check], &request).await;
+        let row = &request.0.header.rows[0];
+        let secret = &self.cluster.secrets[&NodeId::Agent(row.submitter.into())];
+        let salt = secret
+            .get_row_secret(row)
+            .derive_request_key()
+            .derive_salt(None);
+        let delay = find_failure(&vote, 0)?.get_cause()?.retry_delay?;
+        assert_eq!(BorrowerSalt::default().open_retry_delay(delay), None);
+        salt.open_retry_delay(delay)
     }
 
     /// Charges three jobs about `borrower`, from `first_job` on.
@@ -322,9 +380,15 @@ impl Host for TestAgent {
         self.is_isolated
     }
 
-    fn check_policy(&self, policy: &BatchPolicy) -> Result<(), Refusal> {
-        ((policy.digest == self.policy.digest).then_some(()))
-            .ok_or(Refusal::PolicyNotApproved(policy.digest))
+    fn check_policy(&self, policy: &BatchPolicy) -> Result<Option<PositionGrid>, Refusal> {
+        match policy.digest {
+            GRID_POLICY_DIGEST => Ok(Some(PositionGrid {
+                balance_cents: GRID_STEP,
+                monthly_payment_cents: GRID_STEP,
+            })),
+            digest if digest == self.policy.digest => Ok(None),
+            digest => Err(Refusal::PolicyNotApproved(digest)),
+        }
     }
 
     async fn wait_for_verified_secret(&self, _: ShardId) -> Result<(), Refusal> {
@@ -345,8 +409,9 @@ impl Host for TestAgent {
     ) -> Result<Positions, Refusal> {
         self.lookup_count.update(|count| count + 1);
         self.book_result.clone()?;
-        let amounts = (rows.iter())
-            .map(|row| get_amounts(row.applicants[0].as_submitted()[2..].parse().unwrap()));
+        let get_number = |id: &BorrowerId| id.as_submitted()[2..].parse::<u64>().unwrap();
+        let amounts =
+            (rows.iter()).map(|row| get_amounts(row.applicants.iter().map(get_number).sum()));
         Ok(Positions {
             amounts: Vec::from_iter(amounts).into(),
             ..Positions::default()

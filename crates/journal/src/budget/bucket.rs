@@ -10,7 +10,7 @@ use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds};
 use bulwark_types::{ids::JobId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::level::{Capacity, Level, Limits};
+use super::level::{Capacity, Cost, Level, Limits};
 
 /// Charges per bucket that can be retried for free, or refunded. It bounds a bucket's size.
 const MAX_CHARGE_COUNT: usize = 32;
@@ -53,6 +53,7 @@ pub struct Charge {
     /// The lower bound on the bucket's level, at the budget time of the charge.
     pub(crate) floor: Level,
     pub(crate) state: ChargeState,
+    pub(crate) cost: Cost,
 }
 
 impl Charge {
@@ -85,6 +86,7 @@ impl Charge {
             request_count: 0,
             floor,
             state: ChargeState::Carried(query_count),
+            cost: Cost::UNIT,
         }
     }
 
@@ -129,7 +131,7 @@ impl Charge {
 
     fn add_to_level(&self, level: Level, capacity: Capacity) -> Level {
         let query_count = match self.state {
-            ChargeState::Refundable | ChargeState::Final => 1.0,
+            ChargeState::Refundable | ChargeState::Final => self.cost.count_units(),
             ChargeState::Carried(count) if count > 0.0 => count,
             ChargeState::Carried(_) | ChargeState::Refunded => return level,
         };
@@ -328,6 +330,7 @@ impl Bucket {
     pub fn build_charge(
         &self,
         request: &JobRequest,
+        cost: Cost,
         sequence: u64,
         floor: Level,
         limits: Limits,
@@ -339,6 +342,7 @@ impl Bucket {
             attempt: request.attempt,
             recovery_id: request.recovery_id,
             state: ChargeState::Refundable,
+            cost,
             ..Charge::build_carried(sequence, limits.agent_index, floor, 0.0)
         };
         match self.find_covering_charge(request, floor.time, limits)? {
@@ -354,7 +358,9 @@ impl Bucket {
                 let query_count = self
                     .count_queries(floor.time, limits)
                     .max(floor.query_count);
-                if !limits.get_capacity().can_hold(query_count + 1.0)
+                if !limits
+                    .get_capacity()
+                    .can_hold(query_count + cost.count_units())
                     && !self.has_earlier_attempt(&charge)
                 {
                     return Err(Denial::Exhausted(self.list_refundable_charges()));

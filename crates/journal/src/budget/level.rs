@@ -1,5 +1,7 @@
 //! The arithmetic of a leaky bucket.
 
+use std::num::NonZeroU16;
+
 use bulwark_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,18 @@ pub struct Limits {
     pub agent_count: u8,
 }
 
+/// What a query takes of its bucket: this many take one unit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cost(pub NonZeroU16);
+
+impl Cost {
+    pub const UNIT: Self = Self(NonZeroU16::MIN);
+
+    pub fn count_units(self) -> f64 {
+        f64::from(self.0.get()).recip()
+    }
+}
+
 /// The capacity of a bucket, which drains in `window_seconds`.
 #[derive(Debug, Clone, Copy)]
 pub struct Capacity {
@@ -29,6 +43,13 @@ pub struct Capacity {
 impl Capacity {
     pub fn can_hold(self, query_count: f64) -> bool {
         query_count <= self.query_count + COUNT_TOLERANCE
+    }
+
+    /// Returns the seconds after which `query_count` has drained to the capacity, unless that is 0.
+    pub fn compute_drain_seconds(self, query_count: f64) -> Option<u32> {
+        let window_count = (query_count - self.query_count) / self.query_count;
+        let seconds = (window_count * f64::from(self.window_seconds)).ceil();
+        seconds.is_finite().then_some(seconds as u32)
     }
 }
 

@@ -7,7 +7,7 @@ use bulwark_types::{
 
 use super::{Journal, Row};
 use crate::{
-    budget::{Bucket, BucketKey, Budgets, Charge, Denial, Level, Table},
+    budget::{Bucket, BucketKey, BudgetKeys, Budgets, Charge, Denial, Level, Table},
     clock::HostTime,
     error::Result,
     record::{Outcome, Record},
@@ -76,44 +76,85 @@ impl<S: Table> Journal<S> {
         }
     }
 
-    /// Decides on `row`, and records it unless it is denied. Its answer must wait for [`Self::sync_rows`],
-    /// and then for the release of the ticket, if there is one.
-    pub fn stage_row(&mut self, row: &Row) -> Result<Result<Option<Ticket>, Denial>> {
-        let mut ticket = None;
-        if let Some(query) = &row.query {
-            if self.describe_catch_up(false).is_some() {
-                return Ok(Err(Denial::CatchingUp));
+    /// Decides on the query of `row`. With `is_committed` it is counted, and may need a ticket.
+    fn charge_row(
+        &mut self,
+        row: &Row,
+        is_committed: bool,
+    ) -> Result<Result<Option<Ticket>, Denial>> {
+        let Some(query) = &row.query else {
+            return Ok(Ok(None));
+        };
+        if self.describe_catch_up(false).is_some() {
+            return Ok(Err(Denial::CatchingUp));
+        }
+        // A submitter can cause this, so it must not read as an outage.
+        if self.siblings.is_key_fenced(&query.keys.key) {
+            return Ok(Err(Denial::Exhausted(Vec::new())));
+        }
+        let sequence = self.sequence + 1;
+        let payment = self
+            .get_budgets()
+            .charge_query(query, sequence, is_committed)?;
+        Ok(payment.map(|payment| {
+            self.sequence += u64::from(is_committed);
+            (is_committed && self.limits.agent_count > 1).then_some(Ticket {
+                key: query.keys.key,
+                sequence,
+                payment,
+            })
+        }))
+    }
+
+    /// Decides on one check, given a row for each applicant, and charges and records all or none. Its answer
+    /// must wait for [`Self::sync_rows`], and then for the release of every ticket. A denial has its row's index.
+    pub fn stage_check(&mut self, rows: &[Row]) -> Result<Result<Vec<Ticket>, (usize, Denial)>> {
+        if rows.len() > 1 {
+            let mut denials = Vec::new();
+            for (index, row) in rows.iter().enumerate() {
+                denials.extend(
+                    self.charge_row(row, false)?
+                        .err()
+                        .map(|denial| (index, denial)),
+                );
             }
-            // A submitter can cause this, so it must not read as an outage.
-            if self.siblings.is_key_fenced(&query.keys.key) {
-                return Ok(Err(Denial::Exhausted(Vec::new())));
-            }
-            let (sequence, is_committed) =
-                (self.sequence + 1, row.audit.outcome == Outcome::Contributed);
-            let payment = match self
-                .get_budgets()
-                .charge_query(query, sequence, is_committed)?
+            // The submitter's own queries must not read as an outage.
+            if let Some(denial) = denials
+                .into_iter()
+                .min_by_key(|(_, denial)| *denial == Denial::NoUnits)
             {
-                Ok(payment) => payment,
-                Err(denial) => return Ok(Err(denial)),
-            };
-            if is_committed {
-                self.sequence = sequence;
-                ticket = (self.limits.agent_count > 1).then_some(Ticket {
-                    key: query.keys.key,
-                    sequence,
-                    payment,
-                });
+                return Ok(Err(denial));
             }
         }
-        match self.staged_requests.last_mut() {
-            Some(Record::Requests(digest, rows)) if *digest == row.policy_digest => {
-                rows.push(row.audit.clone())
+        let mut tickets = Vec::new();
+        for (index, row) in rows.iter().enumerate() {
+            match self.charge_row(row, row.audit.outcome == Outcome::Contributed)? {
+                Ok(ticket) => tickets.extend(ticket),
+                Err(denial) => return Ok(Err((index, denial))),
             }
-            _ => (self.staged_requests)
-                .push(Record::Requests(row.policy_digest, vec![row.audit.clone()])),
         }
-        Ok(Ok(ticket))
+        for row in rows {
+            match self.staged_requests.last_mut() {
+                Some(Record::Requests(digest, rows)) if *digest == row.policy_digest => {
+                    rows.push(row.audit.clone())
+                }
+                _ => (self.staged_requests)
+                    .push(Record::Requests(row.policy_digest, vec![row.audit.clone()])),
+            }
+        }
+        Ok(Ok(tickets))
+    }
+
+    /// Returns the seconds until each budget of `keys` has room for a query, or `None` if one never will.
+    pub fn compute_retry_delay(&mut self, keys: &[BudgetKeys]) -> Result<Option<u32>> {
+        let mut delay_seconds = Some(0);
+        for keys in keys {
+            let seconds = self.get_budgets().compute_retry_delay(keys)?;
+            delay_seconds = delay_seconds
+                .zip(seconds)
+                .map(|(left, right)| left.max(right));
+        }
+        Ok(delay_seconds)
     }
 
     /// Applies the ledger's `answers`, which say whether each charge of a [`Denial::Exhausted`] is unused,

@@ -13,6 +13,7 @@ use crate::BorrowerCipher;
 
 impl TestCluster {
     /// Commits the row with `row_index` to `committed_id`, and encrypts `encrypted_id` for `contributor`.
+    /// `+` separates the IDs of a joint check.
     ///
     /// # Panics
     /// If `header` lacks the row or its policy.
@@ -27,7 +28,9 @@ impl TestCluster {
         let row = &mut header.rows[row_index];
         let secret = &self.secrets[&NodeId::Agent(row.submitter.into())];
         let key = secret.get_row_secret(row).derive_request_key();
-        row.borrower_commitment = key.derive_borrower_salt().commit_to_borrower(committed_id);
+        row.borrower_commitment = key
+            .derive_borrower_salt()
+            .commit_to_applicants(&Vec::from_iter(committed_id.split('+')));
         let policy = &header.policies[usize::from(row.policy_index)];
         let job = JobHeader {
             document_revision: DOCUMENT_REVISION,
@@ -51,7 +54,7 @@ impl TestCluster {
         let (borrower, keys) = BorrowerCipher::new(row.submitter, secret).encrypt_borrowers(
             &self.topology,
             &job,
-            &[encrypted_id.into()],
+            &Vec::from_iter(encrypted_id.split('+').map(String::from)),
             None,
             rng,
         );

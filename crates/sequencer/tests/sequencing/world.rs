@@ -39,6 +39,7 @@ pub fn build_cause(reason: Reason) -> ContributionFailure {
     ContributionFailure {
         reason,
         detail: "a cause".into(),
+        retry_delay: None,
     }
 }
 
