@@ -9,7 +9,7 @@ use clap::{ArgGroup, Args, Subcommand, value_parser};
 use crate::{
     faults::schedule::PausePlan,
     json_lines::MAX_TIME_MS,
-    workload::{ArrivalProcess, Workload},
+    workload::{ArrivalProcess, LoanMix, Workload},
 };
 
 /// Banks of a cluster that `bench` starts.
@@ -50,7 +50,7 @@ pub struct BenchArguments {
     pub(crate) batches: bulwark_deploy::BatchSwitch,
 
     /// Replay this JSON Lines trace
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["duration", "timeout_ms", "burst"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["duration", "timeout_ms", "burst", "joint_percent", "refinance_percent", "hold_percent", "race_rate"])]
     pub(crate) trace: Option<PathBuf>,
     /// Generate a trace with this many jobs per second
     #[arg(long, value_name = "R", requires = "duration", value_parser = parse_positive)]
@@ -70,6 +70,11 @@ pub struct BenchArguments {
     /// Omit `contributors`, so that every job asks all banks. A trace's `positions` then lists only the banks with a record
     #[arg(long)]
     pub(crate) consortium_wide: bool,
+    #[command(flatten)]
+    pub(crate) mix: LoanMix,
+    /// Add this many races per second: 2 to all banks at once ask for one borrower with holds, and later one of them alone
+    #[arg(long, value_name = "R", requires = "consortium_wide", value_parser = parse_positive)]
+    pub(crate) race_rate: Option<f64>,
     /// Share of the jobs that also get status reads, a long poll and a repeated submission
     #[arg(long, value_name = "PERCENT", default_value_t = 2, value_parser = value_parser!(u8).range(0..=100))]
     pub(crate) read_percent: u8,
@@ -142,6 +147,9 @@ pub(crate) enum BenchCommand {
         /// Banks of the cluster
         #[arg(long, value_name = "N", default_value_t = DEFAULT_BANK_COUNT, value_parser = value_parser!(u16).range(1..=1000))]
         banks: u16,
+        /// Add the partners that runs with --joint-percent need
+        #[arg(long)]
+        households: bool,
         /// The output directory
         #[arg(long, value_name = "DIR")]
         directory: PathBuf,
@@ -219,7 +227,9 @@ impl BenchArguments {
             rate_per_second: self.rate.context("--duration needs --rate")?,
         };
         let arrival_processes = [vec![base], self.burst.clone()].concat();
-        let mut job_count = 0.0;
+        let mut job_count = self.race_rate.unwrap_or(0.0)
+            * arrival_processes[0].duration_seconds
+            * f64::from(bank_count);
         for process in &arrival_processes {
             job_count += process.rate_per_second * process.duration_seconds;
             if let Some(bank) = process.submitter {
@@ -237,6 +247,7 @@ impl BenchArguments {
             arrival_processes,
             timeout_range_ms: self.timeout_ms.clone(),
             is_consortium_wide: self.consortium_wide,
+            mix: self.mix,
         })
     }
 }

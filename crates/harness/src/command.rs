@@ -29,10 +29,11 @@ pub fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
         Some(BenchCommand::Positions {
             seed,
             banks,
+            households,
             directory,
         }) => {
-            Population::generate(*seed, *banks)
-                .build_books()
+            Population::generate(*seed, *banks, *households)
+                .books
                 .write_files(directory, *banks)?;
             0
         }

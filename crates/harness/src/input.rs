@@ -4,8 +4,10 @@ use anyhow::{Result, ensure};
 
 use crate::{
     arguments::BenchArguments,
-    trace::{Books, TraceEntry, read_trace},
-    workload::Population,
+    books::Books,
+    races::generate_races,
+    trace::{TraceEntry, read_trace},
+    workload::{ArrivalProcess, Population},
 };
 
 /// The submissions of this load machine.
@@ -19,6 +21,23 @@ pub(crate) struct RunInput {
 impl RunInput {
     /// Reads `--trace`, or generates the trace numbered `trace_index` of `seed`.
     pub fn load(
+        arguments: &BenchArguments,
+        bank_count: u16,
+        seed: u64,
+        trace_index: u64,
+    ) -> Result<Self> {
+        let mut input = Self::read_or_generate(arguments, bank_count, seed, trace_index)?;
+        for (index, entry) in input.entries.iter_mut().enumerate() {
+            entry.index = index;
+            ensure!(
+                !entry.hold || arguments.remote.cluster.is_none(),
+                "holds need a new cluster, since the checker must know all of them; omit --cluster"
+            );
+        }
+        Ok(input)
+    }
+
+    fn read_or_generate(
         arguments: &BenchArguments,
         bank_count: u16,
         seed: u64,
@@ -39,8 +58,21 @@ impl RunInput {
             });
         }
         let workload = arguments.build_workload(bank_count)?;
-        let population = Population::generate(seed, bank_count);
-        let entries = population.generate_trace(&workload, trace_index, is_submitter);
+        let population = Population::generate(seed, bank_count, workload.mix.joint_percent > 0);
+        let mut entries = population.generate_trace(&workload, trace_index, is_submitter);
+        if let Some(rate_per_second) = arguments.race_rate {
+            let process = ArrivalProcess {
+                rate_per_second,
+                ..workload.arrival_processes[0].clone()
+            };
+            entries.extend(generate_races(
+                &process,
+                *workload.timeout_range_ms.end(),
+                bank_count,
+                seed,
+            ));
+            entries.sort_by(|left, right| left.at_ms.total_cmp(&right.at_ms));
+        }
         ensure!(
             !entries.is_empty() || !arguments.remote.submitters.is_empty(),
             "the generated trace is empty; raise --rate or --duration"
@@ -51,7 +83,7 @@ impl RunInput {
             .map(|process| process.start_seconds + process.duration_seconds);
         Ok(Self {
             entries,
-            books: population.build_books(),
+            books: population.books,
             duration_seconds: end_times.fold(0.0, f64::max),
         })
     }

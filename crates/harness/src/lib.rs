@@ -6,6 +6,7 @@
 //! is a pure function of the recorded history, so verification never delays the load.
 
 mod arguments;
+mod books;
 mod check;
 mod command;
 mod faults;
@@ -17,6 +18,7 @@ mod ledger_monitor;
 mod load;
 mod outcome;
 mod plaintext;
+mod races;
 mod report;
 mod run;
 mod setup;

@@ -1,24 +1,33 @@
 //! The loan check on plaintext, in 128-bit integers. It shares no code with the circuit.
 
-use bulwark_types::{ids::BankId, verdict::Verdict};
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
-use crate::trace::{Position, TraceEntry};
+use bulwark_types::{
+    ids::BankId,
+    policy::{PolicyFile, PositionGrid},
+    verdict::Verdict,
+};
+use serde::Deserialize;
 
-/// The limits in the body of `GET /v1/policies/default`.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+use crate::{books::Position, trace::TraceEntry};
+
+/// The body of `GET /v1/policies/default`.
+#[derive(Debug, Clone, Deserialize)]
 pub(crate) struct PolicyLimits {
-    pub max_dti_bps: u128,
-    pub max_exposure_months: u128,
+    pub max_dti_bps: i128,
+    pub max_exposure_months: i128,
     pub min_passed_scenarios: usize,
     pub scenarios: Vec<ScenarioLimits>,
+    pub position_grid: Option<PositionGrid>,
+    /// For the verifier. An agent of 1ae7cd0 omits it.
+    pub file: Option<PolicyFile>,
 }
 
 /// One stress scenario.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 pub(crate) struct ScenarioLimits {
-    pub rate_shock_bps: u128,
-    pub max_dti_bps: u128,
+    pub rate_shock_bps: i128,
+    pub max_dti_bps: i128,
 }
 
 /// Returns the verdict that `policy` gives on `entry` without the positions of `missing_banks`.
@@ -27,20 +36,41 @@ pub(crate) fn compute_verdict(
     entry: &TraceEntry,
     missing_banks: &[BankId],
 ) -> Verdict {
-    let sum_positions = |get_amount: fn(&Position) -> u64| -> u128 {
-        let positions = (entry.positions.iter()).filter(|(bank, _)| !missing_banks.contains(bank));
+    compute_verdict_with(policy, entry, &entry.positions, missing_banks)
+}
+
+/// Like [`compute_verdict`], with `positions` in place of the entry's own.
+pub(crate) fn compute_verdict_with(
+    policy: &PolicyLimits,
+    entry: &TraceEntry,
+    positions: &BTreeMap<BankId, Position>,
+    missing_banks: &[BankId],
+) -> Verdict {
+    let sum_positions = |get_amount: fn(&Position) -> u64, step: u32| -> i128 {
+        let positions = (positions.iter()).filter(|(bank, _)| !missing_banks.contains(bank));
         positions
-            .map(|(_, position)| u128::from(get_amount(position)))
+            .map(|(_, position)| {
+                i128::from(get_amount(position).div_ceil(step.into())) * i128::from(step)
+            })
             .sum()
     };
+    let (balance_step, payment_step) = (policy.position_grid).map_or((1, 1), |grid| {
+        (grid.balance_cents, grid.monthly_payment_cents)
+    });
     let application = &entry.application;
-    let income = u128::from(application.monthly_income_cents);
-    let payment = u128::from(application.monthly_payment_cents)
-        + sum_positions(|position| position.monthly_payment_cents);
-    let balance = u128::from(application.requested_amount_cents)
-        + sum_positions(|position| position.balance_cents);
-    let variable_balance = u128::from(application.variable_rate_amount_cents)
-        + sum_positions(|position| position.variable_rate_balance_cents);
+    let income = i128::from(application.monthly_income_cents);
+    let payment = i128::from(application.monthly_payment_cents)
+        + sum_positions(|position| position.monthly_payment_cents, payment_step)
+        - i128::from(application.payoff_monthly_payment_cents);
+    let balance = i128::from(application.requested_amount_cents)
+        + sum_positions(|position| position.balance_cents, balance_step)
+        - i128::from(application.payoff_balance_cents);
+    let variable_balance = i128::from(application.variable_rate_amount_cents)
+        + sum_positions(
+            |position| position.variable_rate_balance_cents,
+            balance_step,
+        )
+        - i128::from(application.payoff_variable_rate_cents);
 
     let dti_ok = 10_000 * payment <= policy.max_dti_bps * income;
     let exposure_ok = balance <= policy.max_exposure_months * income;
@@ -55,6 +85,18 @@ pub(crate) fn compute_verdict(
         dti_ok,
         exposure_ok,
         stress_ok,
+    }
+}
+
+/// Returns whether `entry` has a payoff and a new loan that fails a test alone, so that it must get 422.
+pub(crate) fn is_invalid_refinance(policy: &PolicyLimits, entry: &TraceEntry) -> bool {
+    entry.application.has_payoff() && {
+        let mut new_loan = entry.clone();
+        let application = &mut new_loan.application;
+        application.payoff_balance_cents = 0;
+        application.payoff_monthly_payment_cents = 0;
+        application.payoff_variable_rate_cents = 0;
+        !compute_verdict_with(policy, &new_loan, &BTreeMap::new(), &[]).approved
     }
 }
 

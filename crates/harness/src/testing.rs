@@ -4,8 +4,9 @@ use bulwark_messages::document::Application;
 use bulwark_types::ids::BankId;
 
 use crate::{
+    books::Position,
     plaintext::{PolicyLimits, ScenarioLimits},
-    trace::{Position, TraceEntry},
+    trace::TraceEntry,
 };
 
 pub(crate) fn build_policy() -> PolicyLimits {
@@ -17,6 +18,8 @@ pub(crate) fn build_policy() -> PolicyLimits {
             rate_shock_bps: 200,
             max_dti_bps: 5000,
         }],
+        position_grid: None,
+        file: None,
     }
 }
 
@@ -38,6 +41,9 @@ pub(crate) fn build_entry() -> TraceEntry {
         },
         positions: [(BankId(0), Position::default())].into(),
         repeat: 0,
+        co_borrower_ids: Vec::new(),
+        hold: false,
+        index: 0,
         is_consortium_wide: false,
     }
 }

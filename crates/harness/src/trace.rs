@@ -1,24 +1,21 @@
 //! Traces of loan checks, and the banks' books that they imply.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use bulwark_messages::document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS};
-use bulwark_types::{MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, ids::BankId};
+use bulwark_messages::document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS, HoldRequest};
+use bulwark_types::{
+    MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, applicants::MAX_APPLICANT_COUNT,
+    ids::BankId, options::MAX_HOLD_TTL_SECONDS,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::json_lines::{TimedRecord, read_records};
+use crate::{
+    books::{Books, Position},
+    json_lines::{TimedRecord, read_records},
+};
 
 const MAX_REPEAT_COUNT: u32 = 1000;
-
-/// What one borrower owes one bank.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Position {
-    pub balance_cents: u64,
-    pub variable_rate_balance_cents: u64,
-    pub monthly_payment_cents: u64,
-}
 
 /// One submission.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,14 +24,23 @@ pub(crate) struct TraceEntry {
     pub at_ms: f64,
     pub submitter: BankId,
     pub borrower_id: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub co_borrower_ids: Vec<String>,
     #[serde(default = "get_default_timeout_ms")]
     pub timeout_ms: u32,
     pub application: Application,
-    /// The contributors and their books, or in a consortium-wide check the banks with a record.
+    /// The contributors and their books, or in a consortium-wide check the banks with a record. A line of a
+    /// file has the loans of exactly its applicants, and an entry in memory all that any of them owes.
     pub positions: BTreeMap<BankId, Position>,
     /// How many more times the submission is sent, concurrently, under the same idempotency key.
     #[serde(default)]
     pub repeat: u32,
+    /// Whether the request has a hold, which outlasts the run.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hold: bool,
+    /// Names the hold.
+    #[serde(skip)]
+    pub index: usize,
     /// Set for a whole run, by `--consortium-wide`.
     #[serde(skip)]
     pub is_consortium_wide: bool,
@@ -54,14 +60,38 @@ impl TraceEntry {
     /// Returns the body of `POST /v1/checks`.
     pub fn build_request(&self) -> CheckRequest {
         CheckRequest {
-            reference: None,
             borrower_id: self.borrower_id.clone(),
+            co_borrower_ids: Some(self.co_borrower_ids.clone()).filter(|ids| !ids.is_empty()),
+            hold: self.hold.then(|| HoldRequest {
+                id: format!("hold-{}", self.index),
+                ttl_seconds: MAX_HOLD_TTL_SECONDS,
+            }),
             contributors: (!self.is_consortium_wide)
                 .then(|| self.positions.keys().copied().collect()),
             timeout_ms: Some(self.timeout_ms),
-            policy: None,
             application: self.application,
             ..CheckRequest::default()
+        }
+    }
+
+    /// Returns `borrower_id`, followed by `co_borrower_ids`.
+    pub fn list_applicant_ids(&self) -> Vec<String> {
+        [
+            std::slice::from_ref(&self.borrower_id),
+            &self.co_borrower_ids,
+        ]
+        .concat()
+    }
+
+    /// Sets `positions` to what the applicants owe the asked banks in `books`.
+    pub fn read_positions(&mut self, books: &Books) {
+        let positions = books.list_positions(&self.list_applicant_ids());
+        if self.is_consortium_wide {
+            self.positions = positions;
+        } else {
+            for (bank, position) in &mut self.positions {
+                *position = positions.get(bank).copied().unwrap_or_default();
+            }
         }
     }
 
@@ -77,6 +107,14 @@ impl TraceEntry {
 
     fn validate(&self, bank_count: u16, is_consortium_wide: bool) -> Result<()> {
         ensure!(!self.borrower_id.is_empty(), "borrower_id is empty");
+        ensure!(
+            self.co_borrower_ids.len() < MAX_APPLICANT_COUNT,
+            "co_borrower_ids must have fewer than {MAX_APPLICANT_COUNT} IDs"
+        );
+        ensure!(
+            is_consortium_wide || !self.hold,
+            "hold needs --consortium-wide"
+        );
         ensure!(
             TIMEOUT_RANGE_MS.contains(&self.timeout_ms),
             "timeout_ms is {}, but must be in {TIMEOUT_RANGE_MS:?}",
@@ -111,20 +149,6 @@ impl TraceEntry {
     }
 }
 
-impl Position {
-    /// Returns the amounts with their column names, in the order of a positions file.
-    fn list_amounts(&self) -> [(&'static str, u64); 3] {
-        [
-            ("balance_cents", self.balance_cents),
-            (
-                "variable_rate_balance_cents",
-                self.variable_rate_balance_cents,
-            ),
-            ("monthly_payment_cents", self.monthly_payment_cents),
-        ]
-    }
-}
-
 fn check_amounts(amounts: [(&str, u64); 3]) -> Result<()> {
     for (field, amount) in amounts {
         ensure!(
@@ -133,53 +157,6 @@ fn check_amounts(amounts: [(&str, u64); 3]) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// Every bank's positions, by borrower ID.
-#[derive(Default)]
-pub(crate) struct Books(BTreeMap<BankId, BTreeMap<String, Position>>);
-
-impl Books {
-    /// Records `position`, and returns whether it agrees with an earlier record, if there is one.
-    pub fn insert(&mut self, bank: BankId, borrower_id: &str, position: Position) -> bool {
-        let book = self.0.entry(bank).or_default();
-        *book.entry(borrower_id.to_owned()).or_insert(position) == position
-    }
-
-    /// Returns the position of `borrower_id` at each bank that has a record.
-    fn list_positions(&self, borrower_id: &str) -> BTreeMap<BankId, Position> {
-        (self.0.iter())
-            .filter_map(|(&bank, book)| Some((bank, *book.get(borrower_id)?)))
-            .collect()
-    }
-
-    /// Writes `bank-NN.csv` for each of `bank_count` banks. A position of zeros gets no row, so
-    /// that runs also cover banks without a record of the borrower.
-    pub fn write_files(&self, directory: &Path, bank_count: u16) -> Result<()> {
-        fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        (0..bank_count).map(BankId).try_for_each(|bank| {
-            let path = directory.join(format!("{bank}.csv"));
-            self.write_file(bank, &path)
-                .with_context(|| format!("cannot write {}", path.display()))
-        })
-    }
-
-    fn write_file(&self, bank: BankId, path: &Path) -> Result<()> {
-        let mut writer = csv::Writer::from_path(path)?;
-        let columns = Position::default().list_amounts().map(|(column, _)| column);
-        writer.serialize(("borrower_id", columns))?;
-        let rows = self.0.get(&bank).into_iter().flatten();
-        let mut rows = (rows.filter(|(_, position)| **position != Position::default())).peekable();
-        if rows.peek().is_none() {
-            // An agent refuses an empty book that is not declared.
-            writer.serialize(("Total", columns.map(|_| 0)))?;
-        }
-        for (borrower_id, position) in rows {
-            writer.serialize((borrower_id, position.list_amounts().map(|(_, cents)| cents)))?;
-        }
-        Ok(writer.flush()?)
-    }
 }
 
 /// Reads and validates the trace at `path`, for a cluster of `bank_count` banks.
@@ -193,7 +170,7 @@ pub(crate) fn read_trace(
         entry.validate(bank_count, is_consortium_wide)?;
         for (&bank, &position) in &entry.positions {
             ensure!(
-                books.insert(bank, &entry.borrower_id, position),
+                books.insert(bank, &entry.list_applicant_ids(), position),
                 "positions.{bank} of borrower {:?} differs from an earlier line; a borrower's positions must be constant",
                 entry.borrower_id
             );
@@ -201,18 +178,18 @@ pub(crate) fn read_trace(
         Ok(())
     })?;
     ensure!(!entries.is_empty(), "{} has no submissions", path.display());
-    if is_consortium_wide {
-        // Such a check also finds the positions that only other lines list.
-        for entry in &mut entries {
-            entry.is_consortium_wide = true;
-            entry.positions = books.list_positions(&entry.borrower_id);
-        }
+    // A check also finds the loans that only other lines list.
+    for entry in &mut entries {
+        entry.is_consortium_wide = is_consortium_wide;
+        entry.read_positions(&books);
     }
     Ok((entries, books))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     const LINE: &str = r#"{"at_ms": 12.5, "submitter": "bank-07", "borrower_id": "b,\"1", "timeout_ms": 3000, "application": {"monthly_income_cents": 650000, "requested_amount_cents": 2500000, "monthly_payment_cents": 48000}, "positions": {"bank-03": {"balance_cents": 18000000, "variable_rate_balance_cents": 0, "monthly_payment_cents": 120000}}}"#;
@@ -246,6 +223,23 @@ mod tests {
             assert_eq!(Vec::from_iter(entry.positions.keys()), [&BankId(3)]);
             assert_eq!(entry.build_request().contributors, None);
         }
+    }
+
+    #[test]
+    fn joint_line_has_a_shared_loan_that_counts_once_and_for_each_holder() {
+        let joint_line = LINE.replace(
+            r#""timeout_ms""#,
+            r#""co_borrower_ids": ["c"], "timeout_ms""#,
+        );
+        let (entries, books) = read_text(&format!("{LINE}\n{joint_line}"), false).unwrap();
+        for entry in entries {
+            assert_eq!(entry.positions[&BankId(3)].monthly_payment_cents, 240_000);
+        }
+        let directory = tempfile::tempdir().unwrap();
+        books.write_files(directory.path(), 60).unwrap();
+        let text = fs::read_to_string(directory.path().join("bank-03.csv")).unwrap();
+        let loan_ids = text.lines().map(|line| line.rsplit(',').next().unwrap());
+        assert_eq!(Vec::from_iter(loan_ids), ["loan_id", "0", "1", "1"]);
     }
 
     #[test]

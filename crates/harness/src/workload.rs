@@ -4,11 +4,15 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::LazyLock};
 
 use bulwark_messages::document::Application;
 use bulwark_types::{ids::BankId, policy::PolicyFile};
+use clap::value_parser;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp1, Zipf};
 
-use crate::trace::{Books, Position, TraceEntry};
+use crate::{
+    books::{Books, Position},
+    trace::TraceEntry,
+};
 
 const BORROWER_COUNT: usize = 50_000;
 const BANK_ZIPF_EXPONENT: f64 = 1.0;
@@ -28,11 +32,31 @@ pub(crate) struct ArrivalProcess {
     pub rate_per_second: f64,
 }
 
+/// The shares of the generated jobs that use each feature, independently of the others.
+#[derive(Debug, Clone, Copy, Default, clap::Args)]
+pub(crate) struct LoanMix {
+    /// Share of the generated jobs with co-borrowers
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(0..=100))]
+    pub joint_percent: u32,
+    /// Share of the generated jobs with a payoff
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(0..=100))]
+    pub refinance_percent: u32,
+    /// Share of the generated jobs with a hold
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, requires = "consortium_wide", value_parser = value_parser!(u32).range(0..=100))]
+    pub hold_percent: u32,
+}
+
+/// Draws nothing for a share of 0, so a seed keeps its trace without the feature.
+fn draw_feature(percent: u32, rng: &mut impl Rng) -> bool {
+    percent > 0 && rng.random_ratio(percent, 100)
+}
+
 /// The parameters of a generated trace.
 pub(crate) struct Workload {
     pub arrival_processes: Vec<ArrivalProcess>,
     pub timeout_range_ms: RangeInclusive<u32>,
     pub is_consortium_wide: bool,
+    pub mix: LoanMix,
 }
 
 /// The borrowers and their positions, which depend only on the seed and the number of banks.
@@ -42,10 +66,15 @@ pub(crate) struct Population {
     bank_distribution: Zipf<f64>,
     /// Each borrower's lenders.
     borrowers: Vec<Vec<(BankId, Position)>>,
+    pub books: Books,
 }
 
 fn format_borrower_id(index: usize) -> String {
     format!("borrower-{index:06}")
+}
+
+fn format_partner_id(index: usize) -> String {
+    format!("partner-{index:06}")
 }
 
 fn build_zipf(element_count: usize, exponent: f64) -> Zipf<f64> {
@@ -79,8 +108,12 @@ fn compute_min_stress_income(payment_cents: u64, variable_rate_cents: u64) -> u6
 }
 
 /// Draws an application near the default limits: three in twenty are within a cent of a limit.
-/// A quarter of the loans have a variable rate, and another quarter have one in part.
-fn draw_application(positions: &BTreeMap<BankId, Position>, rng: &mut impl Rng) -> Application {
+/// A quarter of the loans have a variable rate, and another quarter have one in part. With a `payoff`, the new loan alone passes.
+fn draw_application(
+    positions: &BTreeMap<BankId, Position>,
+    payoff: Position,
+    rng: &mut impl Rng,
+) -> Application {
     let requested_amount_cents = rng.random_range(100_000..5_000_000);
     let monthly_payment_cents = scale_randomly(requested_amount_cents, 0.005..=0.03, rng);
     let variable_rate_amount_cents = match requested_amount_cents % 4 {
@@ -95,29 +128,47 @@ fn draw_application(positions: &BTreeMap<BankId, Position>, rng: &mut impl Rng) 
         variable_rate_balance += position.variable_rate_balance_cents;
         payment += position.monthly_payment_cents;
     }
-    let monthly_income_cents = match rng.random_range(0..20) {
+    balance = balance.saturating_sub(payoff.balance_cents);
+    variable_rate_balance =
+        variable_rate_balance.saturating_sub(payoff.variable_rate_balance_cents);
+    payment = payment.saturating_sub(payoff.monthly_payment_cents);
+    let mut monthly_income_cents = match rng.random_range(0..20) {
         0 => payment * 10_000 / 4300 + rng.random_range(0..=1),
         1 => balance / 60 + rng.random_range(0..=1),
-        2 => compute_min_stress_income(payment, variable_rate_balance) - rng.random_range(0..=1),
+        2 => compute_min_stress_income(payment, variable_rate_balance)
+            .saturating_sub(rng.random_range(0..=1)),
         _ => scale_randomly(payment, 1.8..=3.6, rng),
     };
+    if payoff != Position::default() {
+        monthly_income_cents = monthly_income_cents
+            .max((monthly_payment_cents * 10_000).div_ceil(4300))
+            .max(requested_amount_cents.div_ceil(60))
+            .max(compute_min_stress_income(
+                monthly_payment_cents,
+                variable_rate_amount_cents,
+            ));
+    }
     Application {
         monthly_income_cents,
         requested_amount_cents,
         monthly_payment_cents,
         variable_rate_amount_cents,
-        ..Application::default()
+        payoff_balance_cents: payoff.balance_cents,
+        payoff_monthly_payment_cents: payoff.monthly_payment_cents,
+        payoff_variable_rate_cents: payoff.variable_rate_balance_cents,
     }
 }
 
 impl Population {
-    /// Generates the borrowers of `bank_count` banks, which must be positive.
-    pub fn generate(seed: u64, bank_count: u16) -> Self {
+    /// Generates the borrowers of `bank_count` banks, which must be positive. With `has_households`, each has a
+    /// partner, who shares its first loan and has another. That changes no borrower's own positions.
+    pub fn generate(seed: u64, bank_count: u16, has_households: bool) -> Self {
         let mut population = Self {
             seed,
             bank_count,
             bank_distribution: build_zipf(bank_count.into(), BANK_ZIPF_EXPONENT),
             borrowers: Vec::new(),
+            books: Books::default(),
         };
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         for _ in 0..BORROWER_COUNT {
@@ -130,18 +181,24 @@ impl Population {
             }
             population.borrowers.push(lenders);
         }
-        population
-    }
-
-    /// Returns every bank's book.
-    pub fn build_books(&self) -> Books {
-        let mut books = Books::default();
-        for (index, lenders) in self.borrowers.iter().enumerate() {
-            for &(bank, position) in lenders {
-                books.insert(bank, &format_borrower_id(index), position);
+        for index in 0..BORROWER_COUNT {
+            let ids = [format_borrower_id(index), format_partner_id(index)];
+            for (loan_index, &(bank, position)) in population.borrowers[index].iter().enumerate() {
+                let holder_count = if has_households && loan_index == 0 {
+                    2
+                } else {
+                    1
+                };
+                population
+                    .books
+                    .insert(bank, &ids[..holder_count], position);
+            }
+            if has_households {
+                let bank = population.draw_bank(rng);
+                population.books.insert(bank, &ids[1..], draw_position(rng));
             }
         }
-        books
+        population
     }
 
     /// Generates the trace numbered `trace_index`, and keeps the entries whose submitter passes
@@ -196,20 +253,44 @@ impl Population {
             positions.entry(self.draw_bank(rng)).or_default();
         }
         let is_repeated = rng.random_bool(REPEAT_PROBABILITY);
-        TraceEntry {
+        let mut entry = TraceEntry {
             at_ms: (time_seconds * 1e6).round() / 1e3,
             submitter,
             borrower_id: format_borrower_id(borrower_index),
+            co_borrower_ids: Vec::new(),
             timeout_ms,
-            application: draw_application(&positions, rng),
+            application: Application::default(),
             positions,
             is_consortium_wide: workload.is_consortium_wide,
-            repeat: if is_repeated {
-                rng.random_range(1..=2)
-            } else {
-                0
-            },
+            repeat: 0,
+            hold: draw_feature(workload.mix.hold_percent, rng),
+            index: 0,
+        };
+        if draw_feature(workload.mix.joint_percent, rng) {
+            // Most are couples, and the others add a second household.
+            let other_index =
+                (borrower_index + rng.random_range(1..BORROWER_COUNT)) % BORROWER_COUNT;
+            entry.co_borrower_ids = vec![
+                format_partner_id(borrower_index),
+                format_borrower_id(other_index),
+                format_partner_id(other_index),
+            ];
+            entry
+                .co_borrower_ids
+                .truncate(rng.random_range(0..=3_usize).max(1));
+            entry.read_positions(&self.books);
         }
+        // Most pay off a booked loan, and the others claim any amount.
+        let payoff = match draw_feature(workload.mix.refinance_percent, rng) {
+            true if rng.random_ratio(3, 4) => self.borrowers[borrower_index][0].1,
+            true => draw_position(rng),
+            false => Position::default(),
+        };
+        entry.application = draw_application(&entry.positions, payoff, rng);
+        if is_repeated {
+            entry.repeat = rng.random_range(1..=2);
+        }
+        entry
     }
 }
 
@@ -230,15 +311,16 @@ mod tests {
             }],
             timeout_range_ms: 3000..=3000,
             is_consortium_wide: false,
+            mix: LoanMix::default(),
         }
     }
 
     #[test]
     fn trace_has_the_rate_constant_positions_every_verdict_and_every_limit() {
-        let population = Population::generate(1, 60);
+        let mut population = Population::generate(1, 60, false);
         let entries = population.generate_trace(&build_workload(), 0, |_| true);
         assert!((9600..10_400).contains(&entries.len()));
-        let mut books = population.build_books();
+        let books = &mut population.books;
         let rules = serde_json::to_value(PolicyFile::default().rules).unwrap();
         let policy = serde_json::from_value(rules).unwrap();
         let (mut verdicts, mut reached_limits) = (BTreeSet::new(), BTreeSet::new());
@@ -249,7 +331,7 @@ mod tests {
         for entry in &entries {
             assert!(CONTRIBUTOR_COUNT_RANGE.contains(&entry.positions.len()));
             for (&bank, &position) in &entry.positions {
-                assert!(books.insert(bank, &entry.borrower_id, position));
+                assert!(books.insert(bank, &entry.list_applicant_ids(), position));
             }
             let bits = get_bits(entry);
             verdicts.insert(bits);
@@ -268,8 +350,39 @@ mod tests {
     }
 
     #[test]
+    fn joint_refinances_are_valid_and_get_both_decisions() {
+        let workload = Workload {
+            is_consortium_wide: true,
+            mix: LoanMix {
+                joint_percent: 100,
+                refinance_percent: 100,
+                hold_percent: 0,
+            },
+            ..build_workload()
+        };
+        let rules = PolicyFile::default().rules;
+        let policy = serde_json::from_value(serde_json::to_value(&rules).unwrap()).unwrap();
+        let mut kinds = BTreeSet::new();
+        for entry in Population::generate(3, 60, true).generate_trace(&workload, 0, |_| true) {
+            assert!(entry.application.has_payoff());
+            assert_eq!(
+                entry
+                    .application
+                    .validate()
+                    .and(entry.application.check_new_loan(&rules)),
+                Ok(())
+            );
+            kinds.insert((
+                entry.co_borrower_ids.len(),
+                compute_verdict(&policy, &entry, &[]).approved,
+            ));
+        }
+        assert_eq!(kinds.len(), 6);
+    }
+
+    #[test]
     fn selected_banks_get_the_same_entries_as_in_the_whole_trace() {
-        let population = Population::generate(2, 60);
+        let population = Population::generate(2, 60, false);
         let is_even = |bank: BankId| bank.0.is_multiple_of(2);
         let mut expected = population.generate_trace(&build_workload(), 5, |_| true);
         expected.retain(|entry| is_even(entry.submitter));

@@ -3,15 +3,17 @@
 use bulwark_messages::document::{DocumentState, FeeState, JobDocument};
 use bulwark_types::{
     ids::{BankId, JobId},
+    policy::Policy,
     time::Timestamp,
     topology::ClusterSettings,
+    verdict::Verdict,
 };
 
 use super::{CallbackIndex, Reference, Rule, Violations, has_valid_signature};
 use crate::{
     history::{Callback, Exchange, History, JobHistory, Operation, Response},
     outcome::{JobOutcome, JobSummary},
-    plaintext::compute_verdict,
+    plaintext::{compute_verdict, is_invalid_refinance},
 };
 
 /// A job counts as decided near its cut-off if it succeeds at most this long before.
@@ -25,6 +27,7 @@ pub(super) struct CheckedJob {
     pub acknowledged_us: Option<u64>,
     /// When a client first saw the terminal state, with the fee's state and amount.
     pub settlement: Option<(u64, FeeState, u64)>,
+    pub verdict: Option<Verdict>,
 }
 
 /// A job document that a client received.
@@ -41,6 +44,8 @@ struct JobChecker<'a> {
     start_time: Timestamp,
     settlement_start_us: Option<u64>,
     reference: &'a Reference,
+    /// Whether another job has a hold for one of its applicants, so that its verdict depends on their order.
+    may_meet_hold: bool,
     job_id: Option<JobId>,
     violations: Violations,
 }
@@ -51,6 +56,7 @@ pub(super) fn check_job(
     job_index: usize,
     callbacks: &CallbackIndex,
     reference: &Reference,
+    may_meet_hold: bool,
 ) -> (CheckedJob, Violations) {
     let mut checker = JobChecker {
         job: &history.jobs[job_index],
@@ -58,6 +64,7 @@ pub(super) fn check_job(
         start_time: history.start_time,
         settlement_start_us: history.settlement_start_us,
         reference,
+        may_meet_hold,
         job_id: None,
         violations: Violations::default(),
     };
@@ -101,6 +108,7 @@ pub(super) fn check_job(
         summary: checker.build_summary(acknowledged_us, delivered_us, terminal),
         job_id: checker.job_id,
         acknowledged_us,
+        verdict: terminal.and_then(|terminal| terminal.document.verdict),
         settlement: terminal.map(|terminal| {
             (
                 terminal.received_us,
@@ -169,6 +177,7 @@ impl JobChecker<'_> {
                 (_, 410) => self.report(Rule::DurableJob, "has lost its outcome in a recovery"),
                 (_, 429 | 503) | (true, 424) => {}
                 (false, 404) if exchange.operation != Operation::IssueKey => {}
+                (true, 422) if is_invalid_refinance(&self.reference.policy, &self.job.entry) => {}
                 _ => {
                     let (operation, body) = (exchange.operation, String::from_utf8_lossy(body));
                     self.report(
@@ -359,7 +368,14 @@ impl JobChecker<'_> {
                 format!("is approved without {missing_banks:?}"),
             );
         }
-        match document.verify_with_request(&self.reference.jwks, &entry.build_request(), None) {
+        let policy_file =
+            (self.reference.policy.file.as_ref()).filter(|_| entry.application.has_payoff());
+        let policy = policy_file.and_then(|file| Policy::new(file.clone()).ok());
+        match document.verify_with_request(
+            &self.reference.jwks,
+            &entry.build_request(),
+            policy.as_ref(),
+        ) {
             Ok(payload) if payload.submitter == entry.submitter => {
                 self.check_asked_banks(&payload.contributors, missing_banks);
             }
@@ -367,7 +383,10 @@ impl JobChecker<'_> {
             Err(error) => self.report(Rule::ValidReceipt, error),
         }
         let expected = compute_verdict(&self.reference.policy, entry, missing_banks);
-        if document.verdict != Some(expected) {
+        if document
+            .verdict
+            .is_none_or(|verdict| verdict != expected && !self.may_meet_hold)
+        {
             let (verdict, error) = (document.verdict, document.error);
             self.report(
                 Rule::CorrectVerdict,

@@ -1,6 +1,7 @@
 //! Checks a client-side history against the service's promises.
 
 mod account;
+mod holds;
 mod job;
 #[cfg(test)]
 mod tests;
@@ -14,7 +15,10 @@ use bulwark_types::{ids::BankId, receipt::Jwks};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use self::job::{CheckedJob, check_job};
+use self::{
+    holds::HoldIndex,
+    job::{CheckedJob, check_job},
+};
 use crate::{
     history::{Callback, History},
     outcome::JobSummary,
@@ -35,6 +39,8 @@ pub(crate) enum Rule {
     /// An approved check lacks no bank, and a consortium-wide one names each bank as contributing or
     /// missing. At most a tenth are missing.
     NoUnreadDebt,
+    /// The approved applications with holds have an order in which each passes with all earlier ones.
+    NoStacking,
     /// Every receipt verifies under the key set, and describes the submitted job.
     ValidReceipt,
     /// Every callback is signed with its bank's secret, and has the job ID as `webhook-id`.
@@ -151,15 +157,21 @@ pub(crate) fn check_history(
             .or_default()
             .push(callback);
     }
+    let holds = HoldIndex::new(history);
     let (jobs, job_violations): (Vec<CheckedJob>, Vec<Violations>) = (0..history.jobs.len())
         .into_par_iter()
-        .map(|job_index| check_job(history, job_index, &callbacks, reference))
+        .map(|job_index| {
+            let may_meet_hold = holds.has_rival(job_index);
+            check_job(history, job_index, &callbacks, reference, may_meet_hold)
+        })
         .unzip();
     let mut violations = Violations::default();
     job_violations
         .into_iter()
         .for_each(|added| violations.merge(added));
     check_unclaimed_callbacks(history, &jobs, &callbacks, &mut violations);
+    let facts = Vec::from_iter((history.jobs.iter().zip(&jobs)).map(holds::JobFacts::new));
+    holds.check_verdicts(&facts, &reference.policy, &mut violations);
     account::check_accounts(history, &jobs, &mut violations);
     (
         jobs.into_iter().map(|job| job.summary).collect(),

@@ -26,6 +26,7 @@ use bulwark_types::{
     borrower_id::PositionQuery,
     ids::{AgentId, BankId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
+    policy::PositionGrid,
     time::Timestamp,
     topology::Topology,
     wire,
@@ -277,10 +278,12 @@ impl Host for Process {
         false
     }
 
-    fn check_policy(&self, policy: &BatchPolicy) -> Result<(), Refusal> {
+    fn check_policy(&self, policy: &BatchPolicy) -> Result<Option<PositionGrid>, Refusal> {
         let policies = &self.get_world().policies;
-        (policies.get_by_digest(&policy.digest).map(drop))
-            .ok_or(Refusal::PolicyNotApproved(policy.digest))
+        (policies
+            .get_by_digest(&policy.digest)
+            .map(|policy| policy.position_grid))
+        .ok_or(Refusal::PolicyNotApproved(policy.digest))
     }
 
     async fn wait_for_verified_secret(&self, _: ShardId) -> Result<(), Refusal> {
