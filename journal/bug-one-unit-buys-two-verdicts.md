@@ -1,4 +1,7 @@
-# LEAK18: one unit of budget can buy two verdicts
+# LEAK18: one unit of budget could buy two verdicts
+
+**Fixed by [batches](batch-protocol.md).** A job has no second candidate, each attempt costs its own unit, and an input is bound to its batch and recovery ID. The tests are
+`each_attempt_costs_one_unit_however_often_it_is_collected` and `same_row_costs_another_unit_after_each_recovery`. The rest of this entry describes the former path.
 
 **Found by** a model's review of the code.
 

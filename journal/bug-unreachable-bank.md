@@ -33,3 +33,9 @@ release is connected, or fewer than two other banks run.
 ## What remains
 
 A bank that some banks reach is not missing. The others get a 424 that names it.
+
+## With batches
+
+Banks no longer ask each other, so probes between them measured the wrong path: an agent that other banks reached and no replica did looked healthy. The leader now measures the silence of its own calls.
+For `/readyz`, the agent checks that some replica has its `batch` connection open, which needs no message. The probes, up to eight messages a second for each idle agent, are gone.
+A connection that a firewall starts to drop stays open at the agent for about 17 s, until its keepalive fails. The first test is now `bank_that_no_replica_can_connect_to_is_missing_and_not_ready`.

@@ -16,4 +16,4 @@ The effect is small. Both plans open the same values under every triple, the ope
 
 **Test.** `any_three_members_use_the_same_verdict_mask` in `crates/protocol/src/sealing/tests/known_bugs.rs` is expected to fail.
 
-**In batches** the degree proof [covers the mask](batch-degree-proof.md), so only single jobs have this bug.
+**In batches** the degree proof [covers the mask](batch-degree-proof.md), so the bug ended with the single jobs.

@@ -109,8 +109,6 @@ async def inject_fault(run: Run, cell: Cell, result: Result) -> None:
     run.recorder.add_event("fault", f"{cell.fault} at {' and '.join(names)}")
     if cell.role == "agent":
         result.faulty_bank = target.process.name.removeprefix("bank:")
-        # By design, a submitter that alone cannot reach a bank gets 424.
-        run.workload.submitters = [x for x in run.workload.banks if f"bank:{x}" not in names[1:]]
     for name in names:
         if name.startswith("bank:"):
             run.recorder.add_event("outage_start", name.removeprefix("bank:"))

@@ -57,11 +57,9 @@ def cluster(
         (positions / f"{bank_id}.csv").write_text(f"loan_id,{CSV_HEADER}" + "\n".join(rows) + "\n")
     port = shared_receiver.server_port
     options: dict[str, Any] = {"shards": 1, "query-budget": QUERY_COUNT}
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("BULWARK_BATCHES", "true")
-        with start_cluster(directory / "cluster", positions, port, **options) as cluster:
-            approve_policy(cluster, MORTGAGE_POLICY_FILE)
-            yield cluster
+    with start_cluster(directory / "cluster", positions, port, **options) as cluster:
+        approve_policy(cluster, MORTGAGE_POLICY_FILE)
+        yield cluster
 
 
 def run_request(bank: Bank, **request: Any) -> Job:

@@ -6,37 +6,30 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
+use bulwark_contributor::KeyCache;
 use bulwark_holds::HoldKeeper;
-use bulwark_messages::{
-    document::{Application, JobDocument},
-    ledger_api::JobRecord,
-};
+use bulwark_messages::{document::JobDocument, ledger_api::JobRecord};
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_sealing::{SealError, Sealer, VALUE_COUNT};
 use bulwark_submitter::Submitter;
 use bulwark_transport::Network;
 use bulwark_types::{
-    book::{BookAgreement, BookClaim, FutureBooks},
-    ids::{AgentId, BankId, JobId},
-    job::{JobHeader, SealedInput},
+    book::{BookAgreement, FutureBooks},
+    ids::{AgentId, BankId, JobId, PublicKey},
+    job::JobHeader,
     keys::RootSecret,
     policy::PolicySet,
     record::SignedRecord,
     topology::Topology,
     verdict::UnmaskError,
 };
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     agent_metrics::AgentMetrics,
-    batch_schedule::BatchSchedule,
     callback_holds::CallbackHolds,
     contributor::Contributor,
     ledger::LedgerError,
-    pending_submissions::PendingSubmissions,
-    reachability::Reachability,
     readers::Readers,
     secret_evidence::{SecretError, SecretEvidence},
     shard::{Shard, ShardView},
@@ -56,12 +49,9 @@ pub struct Agent {
     pub submitter: Submitter,
     pub holds: HoldKeeper,
     pub hold_path: PathBuf,
-    /// Whether this agent's own checks go through batches.
-    pub uses_batches: bool,
     pub book_agreement: watch::Sender<BookAgreement>,
-    pub reachability: Reachability,
-    pub pending_submissions: PendingSubmissions,
-    pub batch_schedule: BatchSchedule,
+    /// Whether the agent has no connection to most running banks, which therefore lack its keys.
+    pub is_isolated: AtomicBool,
     /// Whether the first shard has answered that no agent of the bank has, or has had, a webhook.
     pub is_polling_bank: AtomicBool,
     pub callback_holds: CallbackHolds,
@@ -72,8 +62,7 @@ pub struct Agent {
     topology: watch::Receiver<Arc<Topology>>,
     policies: watch::Receiver<Arc<PolicySet>>,
     secret: watch::Receiver<Arc<RootSecret>>,
-    /// With the secret that it was made from.
-    sealer: Mutex<(Sealer, Arc<RootSecret>)>,
+    verifying_key: KeyCache<PublicKey>,
 }
 
 impl Agent {
@@ -82,7 +71,6 @@ impl Agent {
         context: &NodeContext,
         contributor: Contributor,
         future_books: FutureBooks,
-        uses_batches: bool,
     ) -> Self {
         let bank = id.bank;
         let topology = context.topology.borrow().clone();
@@ -104,11 +92,8 @@ impl Agent {
             // An unreadable file is like a lost one.
             holds: HoldKeeper::new(id.index, &secret, &fs::read(&hold_path).unwrap_or_default()),
             hold_path,
-            uses_batches,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index, future_books)),
-            reachability: Reachability::default(),
-            pending_submissions: PendingSubmissions::default(),
-            batch_schedule: BatchSchedule::default(),
+            is_isolated: AtomicBool::new(false),
             is_polling_bank: AtomicBool::new(false),
             callback_holds: CallbackHolds::default(),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
@@ -117,21 +102,12 @@ impl Agent {
             shutdown: context.shutdown.clone(),
             topology: context.topology.clone(),
             policies: context.policies.clone(),
-            sealer: (Sealer::new(bank, &secret), secret).into(),
+            verifying_key: KeyCache::default(),
         }
     }
 
     pub fn get_secret(&self) -> Arc<RootSecret> {
         self.secret.borrow().clone()
-    }
-
-    /// Returns the sealer of the current secret.
-    fn lock_sealer(&self) -> MappedMutexGuard<'_, Sealer> {
-        let (mut sealer, secret) = (self.sealer.lock(), self.get_secret());
-        if !Arc::ptr_eq(&sealer.1, &secret) {
-            *sealer = (Sealer::new(self.bank, &secret), secret);
-        }
-        MutexGuard::map(sealer, |(sealer, _)| sealer)
     }
 
     pub fn get_record(&self) -> SignedRecord {
@@ -144,9 +120,11 @@ impl Agent {
 
     /// Compares the keys with which this agent seals with the members' keys in `view`.
     pub fn find_readers<'a>(&self, view: &'a ShardView) -> Readers<'a> {
+        let secret = self.get_secret();
         Readers {
             topology: self.get_topology(),
-            verifying_key: self.lock_sealer().get_verifying_key(),
+            verifying_key: *(self.verifying_key)
+                .lock_keys(&secret, || secret.derive_verifying_key()),
             configuration: &view.configuration,
             statuses: &view.groups,
         }
@@ -172,7 +150,7 @@ impl Agent {
         self.policies.borrow().clone()
     }
 
-    /// Returns the shard of `job_id`, which may come from a client or another bank.
+    /// Returns the shard of `job_id`, which may come from a client.
     pub fn find_job_shard(&self, job_id: JobId) -> Result<&Shard, LedgerError> {
         self.shards
             .get(self.topology.borrow().get_job_shard(job_id))
@@ -209,42 +187,5 @@ impl Agent {
     pub fn may_have_lost_secret(&self, header: &JobHeader) -> bool {
         (self.get_topology().banks.get(&self.bank))
             .is_some_and(|entry| entry.may_have_lost_secret(header.deadline))
-    }
-
-    pub fn seal_application(
-        &self,
-        header: &JobHeader,
-        application: &Application,
-    ) -> Result<SealedInput, SealError> {
-        let (topology, rng) = (self.get_topology(), &mut rand::rng());
-        let shard = self.get_job_shard(header.job_id);
-        let get_table_id = |group| shard.get_seed_table_id(group);
-        self.lock_sealer().seal_application(
-            &topology,
-            header,
-            application,
-            &self.get_secret(),
-            get_table_id,
-            rng,
-        )
-    }
-
-    pub fn seal_position(
-        &self,
-        header: &JobHeader,
-        amounts: [u64; VALUE_COUNT],
-        claim: Option<BookClaim>,
-    ) -> Result<SealedInput, SealError> {
-        let (topology, rng) = (self.get_topology(), &mut rand::rng());
-        let shard = self.get_job_shard(header.job_id);
-        let get_table_id = |group| shard.get_seed_table_id(group);
-        self.lock_sealer().seal_position_with_claim(
-            &topology,
-            header,
-            amounts,
-            claim,
-            get_table_id,
-            rng,
-        )
     }
 }

@@ -19,8 +19,6 @@ pub struct AgentMetrics {
     policy_failures: Counter,
     unknown_submissions: Counter,
     submission_duration: Histogram,
-    /// Jobs that the ledger refused after their contributions were collected.
-    pub discarded_collections: Counter,
     pub delivered_callbacks: Counter,
     pub failed_callbacks: Counter,
 }
@@ -31,8 +29,6 @@ impl AgentMetrics {
             |outcome| counter!("bulwark_agent_submissions_total", "outcome" => outcome);
         let callbacks =
             |outcome| counter!("bulwark_agent_callback_attempts_total", "outcome" => outcome);
-        // A rate misses the first event of a counter that does not exist before it.
-        counter!("bulwark_transport_lagging_input_calls_total").increment(0);
         Self {
             accepted_submissions: submissions("accepted"),
             incomplete_submissions: counter!("bulwark_agent_incomplete_submissions_total"),
@@ -42,7 +38,6 @@ impl AgentMetrics {
             policy_failures: submissions("policy_unavailable"),
             unknown_submissions: submissions("unknown"),
             submission_duration: histogram!("bulwark_agent_submission_duration_seconds"),
-            discarded_collections: counter!("bulwark_agent_discarded_collections_total"),
             delivered_callbacks: callbacks("delivered"),
             failed_callbacks: callbacks("failed"),
         }

@@ -2,11 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_contributor::Positions;
-use bulwark_positions::{Lookup, LookupRequest, Position, PositionError};
+use bulwark_positions::{Lookup, LookupRequest, PositionError};
 use bulwark_types::{
     book::{BookAgreement, BookClaim, BookRefusal, BookVersion},
-    borrower_id::BorrowerId,
     ids::ShardId,
 };
 use tokio::time::{sleep, timeout};
@@ -37,15 +35,6 @@ impl LookupError {
 }
 
 impl Agent {
-    /// Returns whether a contribution to a job of `shard` would wait for that shard's record of the book.
-    pub fn is_waiting_for_book_record(&self, shard: ShardId) -> bool {
-        let version = (self.contributor.positions.subscribe_versions())
-            .and_then(|versions| versions.borrow().active);
-        version.is_some_and(|version| {
-            is_undecided(self.book_agreement.borrow().claim_book(version, shard))
-        })
-    }
-
     /// Gives the agreement the current book and ledger time. A staged book replaces the active one as
     /// soon as another agent has switched to it.
     pub fn update_book_agreement(&self) {
@@ -71,24 +60,6 @@ impl Agent {
         {
             positions.activate_staged(staged);
         }
-    }
-
-    /// Returns the position of each check's `applicants` in one book, and the claim under which `shard` admits it.
-    pub async fn read_book(
-        &self,
-        applicants: &[&[&BorrowerId]],
-        shard: ShardId,
-    ) -> Result<Positions, LookupError> {
-        let request = LookupRequest {
-            applicants,
-            funded_loans: &[],
-        };
-        let (Lookup { positions, .. }, book_claim) = self.read_joint_book(request, shard).await?;
-        Ok(Positions {
-            amounts: Vec::from_iter(positions.iter().map(Position::get_amounts)).into(),
-            book_claim,
-            hold_epoch: 0,
-        })
     }
 
     /// Answers `request` from one book, and returns the claim under which `shard` admits that book.

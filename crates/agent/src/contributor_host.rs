@@ -1,6 +1,9 @@
 //! Gives the contributor the agent's configuration, book, journal and network.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bulwark_contributor::{GroupReaders, Host, JournalUnavailable, Positions, Refusal};
 use bulwark_journal::{Files, Journal, JournalError};
@@ -13,9 +16,9 @@ use bulwark_transport::Channel;
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy},
     borrower_id::PositionQuery,
-    ids::{BankId, Digest, NodeId, ShardId, WorkerId},
+    ids::{BankId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
-    policy::{PolicyId, PositionGrid},
+    policy::PositionGrid,
     time::Timestamp,
     topology::Topology,
 };
@@ -29,28 +32,9 @@ use crate::{
 };
 
 /// How long a contribution waits for a newer directory.
-pub const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
+const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Agent {
-    /// Checks that the bank has the policy file with `id` and `digest`, and returns its grid.
-    pub fn check_approval(
-        &self,
-        id: &PolicyId,
-        digest: Digest,
-    ) -> Result<Option<PositionGrid>, Refusal> {
-        if let Some(policy) = (self.get_policies().get_by_digest(&digest))
-            .filter(|policy| policy.name == id.name && policy.version == id.version)
-        {
-            return Ok(policy.position_grid);
-        }
-        Err(match self.select_policy(&id.name) {
-            Err(PolicyUnavailable::VersionNotApproved { version, .. }) if version == id.version => {
-                Refusal::MissingPolicyVersion(id.clone())
-            }
-            _ => Refusal::PolicyNotApproved(digest),
-        })
-    }
-
     fn log_ledger_error(&self, error: LedgerError) -> Refusal {
         self.contributor
             .core
@@ -78,11 +62,22 @@ impl Host for Agent {
     }
 
     fn is_isolated(&self) -> bool {
-        self.reachability.is_isolated()
+        self.is_isolated.load(Ordering::Relaxed)
     }
 
     fn check_policy(&self, policy: &BatchPolicy) -> Result<Option<PositionGrid>, Refusal> {
-        self.check_approval(&policy.id, policy.digest)
+        let BatchPolicy { id, digest, .. } = policy;
+        if let Some(policy) = (self.get_policies().get_by_digest(digest))
+            .filter(|policy| policy.name == id.name && policy.version == id.version)
+        {
+            return Ok(policy.position_grid);
+        }
+        Err(match self.select_policy(&id.name) {
+            Err(PolicyUnavailable::VersionNotApproved { version, .. }) if version == id.version => {
+                Refusal::MissingPolicyVersion(id.clone())
+            }
+            _ => Refusal::PolicyNotApproved(*digest),
+        })
     }
 
     async fn wait_for_verified_secret(&self, shard: ShardId) -> Result<(), Refusal> {

@@ -1,7 +1,11 @@
-//! Tells a shard's leader that this agent answers and what it needs, and receives its credits and
-//! the late agents.
+//! Tells a shard's leader that this agent answers, and receives the late agents.
 
-use std::{mem::take, pin::pin, sync::Arc, time::Duration};
+use std::{
+    mem::take,
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bulwark_messages::heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
 use bulwark_types::{
@@ -13,10 +17,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{
-    agent::Agent,
-    probes::{probe_late_agents, request_probes},
-};
+use crate::{agent::Agent, reachability::has_replica_connection};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Threads that are busy for this fraction of the time have a queue of tasks.
@@ -93,37 +94,45 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
     let shard = &agent.shards[&shard_id];
     let mut meter = UtilizationMeter::new(Instant::now(), measure_busy_time());
     let mut starvation = StarvationMeter::default();
+    let mut unanswered_report = None;
     loop {
+        let (report_id, submissions) = (unanswered_report.take()).unwrap_or_else(|| {
+            (
+                rand::random(),
+                take(&mut *shard.unreported_submissions.lock()),
+            )
+        });
         let now = Instant::now();
         let utilization = meter.measure_utilization(now, measure_busy_time());
-        let inbound_delay_ms = match agent.reachability.is_isolated() {
-            // Most banks cannot connect to this agent, so they cannot get its outage statement.
-            true => Ok(u32::MAX),
-            false => agent.reachability.get_delay().as_millis().try_into(),
+        let inbound_delay = match agent.is_isolated.load(Ordering::Relaxed) {
+            true => Some(Duration::MAX),
+            false => shard.reachability.get_outage_duration(now),
         };
+        let inbound_delay_ms = inbound_delay.unwrap_or_default().as_millis().try_into();
         let heartbeat = Heartbeat {
             contribution_delay_ms: (agent.contributor.core.delay_meter.get_delay_ms(now))
                 .max(inbound_delay_ms.unwrap_or(u32::MAX)),
             is_saturated: utilization >= SATURATED_UTILIZATION || starvation.is_starved(),
             has_fault: agent.readiness.has_fault(),
-            demand: shard.credits.take_demand(),
-            submissions: take(&mut shard.unreported_submissions.lock()),
+            demand: Default::default(),
+            submissions,
+            report_id,
         };
         let request = (shard.ledger).send_heartbeat(heartbeat);
-        match starvation.measure_during(request).await {
+        let result = starvation.measure_during(request).await;
+        let is_unreachable = result.is_ok() && !has_replica_connection(&agent.network, shard_id);
+        (shard.reachability).record_sample(is_unreachable, Instant::now());
+        match result {
             Ok(response) => {
-                (shard.late_agents).replace_list(&response.late_agents, &agent.get_topology());
-                shard.replace_credits(response.credits);
+                shard.late_agents.replace_list(&response.late_agents);
                 if response.lacks_available_group && shard.is_ready() {
                     shard.request_refresh();
                 }
-                request_probes(&agent, &shard.late_agents);
-                probe_late_agents(&agent, &shard.late_agents);
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot send a heartbeat");
-                *shard.unreported_submissions.lock() += heartbeat.submissions;
-                shard.late_agents.replace_list(&[], &agent.get_topology());
+                unanswered_report = Some((report_id, submissions));
+                shard.late_agents.replace_list(&[]);
                 sleep(RETRY_DELAY).await;
             }
         }

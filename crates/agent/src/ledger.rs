@@ -1,7 +1,6 @@
 //! This bank's requests to one ledger shard, with typed responses.
 
 use std::{
-    collections::BTreeMap,
     path::Path,
     sync::{Arc, LazyLock},
     time::Duration,
@@ -25,8 +24,6 @@ use bulwark_types::{
     book::{BookReport, BookStatus},
     hold_table::{HoldPage, HoldSync},
     ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
-    job::Job,
-    outage::OutageStatement,
     policy::PolicySet,
     sibling_register::{SiblingRegister, SiblingWrite},
 };
@@ -103,37 +100,6 @@ pub enum CheckAnswer {
     Unavailable(String),
     /// The header contradicts the shard's record.
     Rejected(LedgerError),
-}
-
-/// The ledger's final answer to a job.
-pub enum Admission {
-    Saved(Box<JobRecord>),
-    Conflict,
-    Overloaded {
-        retry_after_ms: u32,
-    },
-    /// The shard has too many live jobs. This one may be submitted again with a new credit.
-    Backlogged,
-    /// These missing contributors are not known to be down. Another job may have the ID.
-    UnconfirmedAbsences(Vec<BankId>),
-    /// The contributions of these banks are from books that the shard does not admit.
-    OutdatedBooks(Vec<BankId>),
-}
-
-impl TryFrom<BankResponse> for Admission {
-    type Error = LedgerError;
-
-    fn try_from(response: BankResponse) -> Result<Self, LedgerError> {
-        match response {
-            BankResponse::Job(record) => Ok(Self::Saved(record.into())),
-            BankResponse::Conflict => Ok(Self::Conflict),
-            BankResponse::Overloaded { retry_after_ms } => Ok(Self::Overloaded { retry_after_ms }),
-            BankResponse::OutdatedBooks(banks) => Ok(Self::OutdatedBooks(banks)),
-            BankResponse::Backlogged => Ok(Self::Backlogged),
-            BankResponse::UnconfirmedAbsences(banks) => Ok(Self::UnconfirmedAbsences(banks)),
-            _ => Err(LedgerError::UnexpectedResponse),
-        }
-    }
 }
 
 /// Returns the content of a response that must be `BankResponse::$variant`.
@@ -268,40 +234,12 @@ impl Ledger {
         }
     }
 
-    /// Returns a refusal only if no attempt has saved the job or can still do so.
-    pub async fn submit_job(
-        &self,
-        job: Job,
-        route_revision: u64,
-        statements: BTreeMap<BankId, OutageStatement>,
-    ) -> Result<Admission, LedgerError> {
-        let reply =
-            (self
-                .client
-                .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
-            .await?;
-        self.persist_evidence(&reply.response).await?;
-        self.fetch_record_if_moved(&reply.response).await;
-        match expect_bank_response(reply.response)?.try_into()? {
-            Admission::Overloaded { .. }
-            | Admission::Backlogged
-            | Admission::OutdatedBooks(_)
-            | Admission::UnconfirmedAbsences(_)
-                if reply.had_unknown_outcome =>
-            {
-                Err(LedgerError::RefusedAfterUnknownOutcome)
-            }
-            admission => Ok(admission),
-        }
-    }
-
     async fn fetch_record_if_moved(&self, response: &LedgerResponse) {
         if matches!(response, LedgerResponse::Bank(BankResponse::Moved)) {
             self.client.exchange_records().await;
         }
     }
 
-    /// Returns a job only if its submission can be acknowledged: its inputs are durable too.
     pub async fn find_submission(
         &self,
         submission_id: JobId,

@@ -5,12 +5,10 @@
 
 mod agent;
 mod agent_metrics;
-mod batch_schedule;
 pub mod book_status;
 mod books;
 mod callback_holds;
 mod callbacks;
-mod candidates;
 mod contribution;
 mod contributor;
 mod contributor_host;
@@ -28,13 +26,10 @@ mod ledger;
 mod ledger_clock;
 mod liveness;
 mod membership;
-mod pending_submissions;
 mod policies;
-mod probes;
 mod reachability;
 mod readers;
 mod revisions;
-mod routing;
 mod runtime;
 mod secret_evidence;
 mod secret_scan;

@@ -1,7 +1,7 @@
 //! Which members of a group can unseal this agent's inputs. Bit `i` of a mask stands for member `i`.
 //!
 //! A member cannot tell an input under keys that it lacks from a malformed one, and three such members
-//! sign `input_invalid`. So no job is saved unless three members of each candidate can read every input.
+//! sign `input_invalid`. So no job is saved unless three members of its group can read every input.
 
 use std::sync::Arc;
 
@@ -11,11 +11,9 @@ use bulwark_messages::{
 };
 use bulwark_types::{
     GROUP_QUORUM, GROUP_SIZE,
-    ids::{Digest, GroupId, PublicKey},
+    ids::{GroupId, PublicKey},
     topology::Topology,
 };
-
-pub const ALL_MEMBERS_MASK: u8 = (1 << GROUP_SIZE) - 1;
 
 /// An agent's keys, and what one shard knows of its groups.
 pub struct Readers<'a> {
@@ -51,21 +49,13 @@ impl Readers<'_> {
         })
     }
 
-    /// Returns the readers that have the policy with `policy_digest`.
-    pub fn compute_evaluator_mask(&self, group: GroupId, policy_digest: Digest) -> u8 {
-        self.compute_reader_mask(group)
-            & self.select_members(group, |_, keys| {
-                keys.policy_digests.contains(&policy_digest)
-            })
-    }
-
     fn compute_live_mask(&self, group: GroupId) -> u8 {
         let status = self.statuses.iter().find(|status| status.group == group);
         build_mask(|index| status.is_some_and(|status| status.health.live_members[index]))
     }
 
     /// Returns whether the members in `mask` can finish a job now, or once a group without a quorum is back.
-    pub fn has_quorum(&self, group: GroupId, mask: u8) -> bool {
+    fn has_quorum(&self, group: GroupId, mask: u8) -> bool {
         let is_quorum = |mask: u8| mask.count_ones() as usize >= GROUP_QUORUM;
         let live_mask = self.compute_live_mask(group);
         is_quorum(mask) && (is_quorum(mask & live_mask) || !is_quorum(live_mask))
@@ -79,14 +69,6 @@ impl Readers<'_> {
         (excluded_count <= 1 && self.has_quorum(group, mask)).then_some(mask)
     }
 
-    /// Returns whether three members of `group` have a key of every member bank.
-    pub fn has_all_banks(&self, group: GroupId) -> bool {
-        self.has_quorum(
-            group,
-            self.select_members(group, |_, keys| keys.has_all_banks),
-        )
-    }
-
     /// Returns whether a member of `group` that is no reader has a newer revision than the agent.
     pub fn has_newer_keys(&self, group: GroupId) -> bool {
         let newer_mask =
@@ -94,7 +76,7 @@ impl Readers<'_> {
         newer_mask & !self.compute_reader_mask(group) != 0
     }
 
-    /// Returns whether the shard's revision drains `group`. Submitters and contributors agree on this.
+    /// Returns whether the shard's revision drains `group`.
     pub fn is_draining(&self, group: GroupId) -> bool {
         self.configuration.settings.draining_groups.contains(&group)
     }

@@ -1,6 +1,12 @@
 //! Whether this agent's revision of the topology lets it run checks in a shard.
+//!
+//! Banks exchange no messages. A connection between two agents shows that each has the other's keys.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 use bulwark_node::Readiness;
@@ -14,7 +20,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     agent::Agent,
-    candidates::is_operated_by,
     shard::{Shard, ShardView},
 };
 
@@ -57,8 +62,8 @@ fn describe_unknown_group(agent: &Agent, view: &ShardView) -> Option<String> {
         .map(|status| status.group)
         .partition(|group| entries.contains_key(group));
     let group = unknown_groups.first()?;
-    let is_required =
-        (known_groups.iter()).all(|group| is_operated_by(&entries[group], agent.bank));
+    let is_required = (known_groups.iter())
+        .all(|group| (entries[group].members.iter()).any(|member| member.operator == agent.bank));
     is_required.then(|| {
         format!(
             "this bank must use group {group}, which is not in this agent's revision {}",
@@ -137,7 +142,7 @@ impl ConnectionHistory {
     }
 
     /// Returns whether the banks that have stayed disconnected outnumber `connected_count`, and those that may collude.
-    /// A bank with an inbound connection counts as connected, since it can request contributions.
+    /// A bank with an inbound connection counts as connected, since it has this agent's keys.
     fn is_isolated(
         &self,
         connected_count: usize,
@@ -169,7 +174,7 @@ pub async fn report_disconnected_banks_forever(agent: Arc<Agent>, readiness: Rea
             })
         };
         let is_isolated = history.is_isolated(connected_count, has_inbound_connection, now);
-        agent.reachability.set_isolated(is_isolated);
+        agent.is_isolated.store(is_isolated, Ordering::Relaxed);
         let cause = bank.map(|bank| {
             format!("this agent cannot connect to {bank}, which runs; install the newest revision on both sides, and check the firewall")
         });

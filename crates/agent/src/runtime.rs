@@ -23,7 +23,7 @@ use crate::{
     books::exchange_books_forever,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever, restore_pause},
     contribution::{
-        hand_over_budget, report_contribution_health_forever, serve_agents, share_budget_forever,
+        hand_over_budget, report_contribution_health_forever, serve_inbox, share_budget_forever,
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
@@ -53,8 +53,8 @@ pub fn check_config(file: &bulwark_node::ConfigFile) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Runs the agent of `context` until its shutdown. With `uses_batches`, it submits through batches.
-pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result<()> {
+/// Runs the agent of `context` until its shutdown.
+pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let NodeId::Agent(id) = context.config.node else {
         bail!("{} is not a bank", context.config.node);
     };
@@ -69,19 +69,13 @@ pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result
     let contributor = Contributor::open(id, &config, positions.clone(), &context)?;
     contributor.report_health(&context.readiness).await;
     let future_books = read_future_books(&context.config.data_directory);
-    let agent = Arc::new(Agent::new(
-        id,
-        &context,
-        contributor,
-        future_books,
-        uses_batches,
-    ));
+    let agent = Arc::new(Agent::new(id, &context, contributor, future_books));
     let router = build_router(agent.clone(), credentials.clone());
     let server = Server::bind(&config, base_directory)?;
 
     let mut background_tasks = JoinSet::new();
     let stop_serving = CancellationToken::new();
-    let agent_server = tokio::spawn(serve_agents(
+    let agent_server = tokio::spawn(serve_inbox(
         agent.clone(),
         context.inbox,
         stop_serving.clone(),
@@ -125,11 +119,10 @@ pub async fn run(mut context: NodeContext, uses_batches: bool) -> anyhow::Result
             (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && has_ready_shard);
         }
     };
-    // Otherwise the first load pays for a handshake between each pair of banks.
+    // These connections show which banks have this agent's keys.
     let first_attempts = context.network.open_channel(Channel::Agent);
-    if uses_batches {
-        drop(context.network.open_channel(Channel::Batch));
-    }
+    // Otherwise the first batches pay for the handshakes with the workers.
+    drop(context.network.open_channel(Channel::Batch));
     let (starting_agent, on_connected) = (agent.clone(), update_readiness.clone());
     background_tasks.spawn(async move {
         drop(timeout(CONNECTION_TIMEOUT, first_attempts).await);

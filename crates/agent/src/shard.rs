@@ -1,4 +1,4 @@
-//! What an agent remembers of one shard: its directory, its clock, its keys, its credits and the late agents.
+//! What an agent remembers of one shard: its directory, its clock, its keys and the late agents.
 
 use std::{
     sync::{
@@ -8,22 +8,21 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_admission::CreditPool;
 use bulwark_messages::{
-    heartbeat::{Credits, SubmissionCounts},
+    heartbeat::SubmissionCounts,
     ledger_api::{Directory, GroupStatus},
     worker_keys::ShardConfiguration,
 };
 use bulwark_transport::RecordStore;
 use bulwark_types::{
-    ids::{BankId, GroupId, SeedTableId, ShardId},
+    ids::{GroupId, SeedTableId, ShardId},
     time::Timestamp,
     topology::Topology,
 };
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
@@ -31,11 +30,12 @@ use crate::{
     late_agents::LateAgents,
     ledger::{Ledger, LedgerError},
     ledger_clock::LedgerClock,
+    reachability::Reachability,
 };
 
-/// The interval between reads of the directory while the shard is not ready, or is overloaded.
+/// The interval between reads of the directory while the shard is not ready.
 const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
-/// The interval otherwise. A stale directory is harmless, since the ledger picks among two candidates.
+/// The interval otherwise. A contribution or a submission that a stale directory fails reads it again.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the reads of the directory that requests can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
@@ -75,8 +75,8 @@ pub struct Shard {
     pub ledger: Ledger,
     view: watch::Sender<Option<Arc<ShardView>>>,
     refresh_requested: Notify,
-    pub credits: CreditPool,
     pub late_agents: LateAgents,
+    pub reachability: Reachability,
     /// For the next heartbeat.
     pub unreported_submissions: Mutex<SubmissionCounts>,
     records: RecordStore,
@@ -92,8 +92,8 @@ impl Shard {
             ledger,
             view: watch::Sender::default(),
             refresh_requested: Notify::new(),
-            credits: CreditPool::default(),
             late_agents: LateAgents::default(),
+            reachability: Reachability::default(),
             unreported_submissions: Mutex::default(),
             records,
             key_set,
@@ -119,7 +119,7 @@ impl Shard {
             self.is_ready.store(is_ready, Ordering::Relaxed);
             on_refresh();
             let refreshed_at = Instant::now();
-            let interval = match is_ready && !self.credits.is_shard_overloaded() {
+            let interval = match is_ready {
                 true => REFRESH_INTERVAL,
                 false => SHORT_REFRESH_INTERVAL,
             };
@@ -243,39 +243,9 @@ impl Shard {
         timeout_at(deadline, view).await.ok()?.ok()?.clone()
     }
 
-    /// Waits until one of `banks` is no member, and keeps the directory recent meanwhile. The leader
-    /// does not list a removed bank as late, so a check would wait for it throughout.
-    pub async fn wait_for_removal(&self, banks: &[BankId]) -> BankId {
-        let mut receiver = self.view.subscribe();
-        sleep(SHORT_REFRESH_INTERVAL).await;
-        loop {
-            let view = receiver.borrow_and_update().clone();
-            let configuration = view.as_ref().map(|view| &view.configuration);
-            let is_removed = |bank: &&BankId| {
-                configuration.is_some_and(|known| !known.settings.banks.contains(bank))
-            };
-            if let Some(&bank) = banks.iter().find(is_removed) {
-                return bank;
-            }
-            if view.is_none_or(|view| view.requested_at.elapsed() >= SHORT_REFRESH_INTERVAL) {
-                self.request_refresh();
-            }
-            drop(timeout(SHORT_REFRESH_INTERVAL, receiver.changed()).await);
-        }
-    }
-
     /// Returns a lower bound on ledger time, unless the shard has never answered.
     pub fn get_ledger_time(&self) -> Option<Timestamp> {
         (self.view.borrow().as_ref()).map(|view| view.clock.get_time_at(Instant::now()))
-    }
-
-    /// Applies the credits of a heartbeat's response.
-    pub fn replace_credits(&self, credits: Credits) {
-        // The groups' stocks change fast under overload.
-        if credits.reserved_time_ms.is_some() && !self.credits.is_shard_overloaded() {
-            self.request_refresh();
-        }
-        self.credits.replace_credits(credits);
     }
 
     /// Has the directory read again soon.

@@ -1,13 +1,9 @@
-//! Turns a valid request into a saved job.
+//! Hands a valid request to its shard's leader, which joins repeats, admits the check and collects its inputs.
 //!
 //! Every error but [`SubmitError::Unknown`] means two things: this request saved nothing, and a
 //! linearizable read found no job that the request repeats.
 
-mod batch;
 mod claims;
-mod collection;
-mod request;
-mod single;
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,17 +21,18 @@ use tokio::time::Instant;
 
 use crate::{
     agent::Agent,
-    ledger::{LedgerError, expect_key_job},
-    pending_submissions::SubmitResult,
+    ledger::{CheckAnswer, LedgerError, expect_key_job},
     policies::DIRECTORY_TIMEOUT,
     revisions::describe_unreachable_bank,
     shard::{Shard, ShardView},
     submit_error::SubmitError,
-    validation::{Check, FieldError},
+    validation::Check,
 };
 
-/// The longest wait for named contributors, which also get at most two thirds of the job's timeout.
-const MAX_COLLECTION_TIME: Duration = Duration::from_secs(10);
+/// The longest wait for a newer directory, which also gets at most two thirds of the job's timeout.
+const MAX_REFRESH_TIME: Duration = Duration::from_secs(10);
+
+type SubmitResult = Result<JobRecord, SubmitError>;
 
 /// One request on its way to the ledger.
 struct Submission {
@@ -67,22 +64,9 @@ pub async fn submit_check(
     };
     let result = match answer_retry(agent.find_previous_job(route).await, request_digest) {
         Some(result) => result,
-        None if agent.uses_batches => submission.submit_to_leader().await,
-        None if submission.check.request.options.hold.is_some() => Err(SubmitError::InvalidField(
-            FieldError::new("hold", "needs batches"),
-        )),
-        None if submission.check.request.application.has_payoff()
-            || submission.check.request.borrower_ids.len() > 1
-            || submission
-                .select_policy()
-                .is_ok_and(|policy| policy.position_grid.is_some()) =>
-        {
-            Err(SubmitError::InvalidField(FieldError::new(
-                "application",
-                "a payoff, a co-borrower or a grid needs batches",
-            )))
-        }
-        None => submission.wait_for_result().await,
+        // The submission outlives a client that disconnects.
+        None => (tokio::spawn(submission.send_with_refresh()).await)
+            .unwrap_or_else(|error| Err(SubmitError::Unknown(error.to_string()))),
     };
     agent
         .metrics
@@ -102,28 +86,82 @@ fn answer_retry(
     }
 }
 
-/// Returns the answer to a request whose job ID is taken, or `None` if the ID is free.
-async fn find_saved_job(
-    shard: &Shard,
-    job_id: JobId,
-    route_revision: u64,
-    request_digest: Digest,
-) -> Option<SubmitResult> {
-    let response = shard.ledger.find_submission(job_id, route_revision).await;
-    answer_retry(response.and_then(expect_key_job), request_digest)
-}
-
 impl Submission {
-    async fn find_saved_job(&self, shard: &Shard) -> Option<SubmitResult> {
-        find_saved_job(shard, self.job_id, self.route_revision, self.request_digest).await
+    async fn send_with_refresh(self) -> SubmitResult {
+        let shard = self.agent.get_job_shard(self.job_id);
+        self.wait_for_ledger_clock(shard).await?;
+        let mut had_unknown_outcome = false;
+        let mut result = self.send_check(shard, &mut had_unknown_outcome).await;
+        // The shard's directory can be newer than this agent's.
+        if matches!(result, Err(SubmitError::Mismatch(_))) && self.refresh_view(shard).await {
+            result = self.send_check(shard, &mut had_unknown_outcome).await;
+        }
+        match result {
+            Err(SubmitError::Mismatch(cause)) => Err(SubmitError::Unknown(cause)),
+            Err(
+                SubmitError::Overloaded { .. }
+                | SubmitError::Contributor { .. }
+                | SubmitError::Policy(_)
+                | SubmitError::InvalidField(_),
+            ) if had_unknown_outcome => Err(LedgerError::RefusedAfterUnknownOutcome.into()),
+            result => result,
+        }
     }
 
-    fn get_collection_time(&self) -> Duration {
-        let time = Duration::from_millis(compute_collection_time_ms(self.check.timeout_ms.into()));
-        match self.check.is_consortium_wide {
-            true => time,
-            false => time.min(MAX_COLLECTION_TIME),
+    /// Sets `had_unknown_outcome` if a call that got no answer may still save the job.
+    async fn send_check(&self, shard: &Shard, had_unknown_outcome: &mut bool) -> SubmitResult {
+        let (agent, view) = (&self.agent, self.get_view(shard).await?);
+        let submission = self.select_policy().and_then(|policy| {
+            self.check_membership(shard, &view)?;
+            (self.check.request.application.check_new_loan(&policy.rules))
+                .map_err(|error| SubmitError::InvalidField(error.into()))?;
+            Ok(agent.submitter.build_submission(
+                &agent.get_topology(),
+                &agent.get_secret(),
+                &self.resolve_check(&view, &policy),
+                &mut rand::rng(),
+            ))
+        });
+        let submission = match submission {
+            Ok(submission) => submission,
+            Err(error) => return self.find_saved_job(shard).await.unwrap_or(Err(error)),
+        };
+        let job_id = submission.header.job_id;
+        let request_key = agent.get_secret().derive_request_key(&submission.header);
+        tracing::debug!(target: "timeline", job = %job_id, submission_id = %self.job_id, "check sent");
+        match self
+            .send_submission(shard, submission, had_unknown_outcome)
+            .await?
+        {
+            CheckAnswer::Saved(record) => {
+                // The job of an earlier request has another ID.
+                if record.header.job_id == job_id {
+                    agent.metrics.record_new_job(&record, shard);
+                }
+                Ok(*record)
+            }
+            CheckAnswer::Conflict => Err(SubmitError::Conflict),
+            CheckAnswer::Overloaded { retry_after_ms } => {
+                Err(SubmitError::Overloaded { retry_after_ms })
+            }
+            CheckAnswer::ContributorFailed(bank, failure) => Err(SubmitError::Contributor {
+                bank,
+                reason: failure.reason,
+                cause: failure.detail,
+                retry_after_seconds: failure.retry_delay.and_then(|delay| {
+                    let salt = request_key.derive_salt(self.check.request.options.get_hold_id());
+                    salt.open_retry_delay(delay)
+                }),
+            }),
+            CheckAnswer::Unavailable(cause) => Err(SubmitError::Unknown(cause)),
+            CheckAnswer::Rejected(error) => Err(SubmitError::Mismatch(error.to_string())),
         }
+    }
+
+    /// Returns the answer to a request whose job ID is taken, or `None` if the ID is free.
+    async fn find_saved_job(&self, shard: &Shard) -> Option<SubmitResult> {
+        let lookup = (shard.ledger).find_submission(self.job_id, self.route_revision);
+        answer_retry(lookup.await.and_then(expect_key_job), self.request_digest)
     }
 
     async fn get_view(&self, shard: &Shard) -> Result<Arc<ShardView>, SubmitError> {
@@ -137,7 +175,8 @@ impl Submission {
 
     /// Returns whether a newer directory has arrived while the check can still use it.
     async fn refresh_view(&self, shard: &Shard) -> bool {
-        let deadline = self.arrived_at + self.get_collection_time();
+        let time = Duration::from_millis(compute_collection_time_ms(self.check.timeout_ms.into()));
+        let deadline = self.arrived_at + time.min(MAX_REFRESH_TIME);
         shard.refresh_view(deadline).await.is_some()
     }
 

@@ -1,9 +1,8 @@
 //! Why a valid request is not saved.
 
-use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
 use bulwark_holds::HoldError;
 use bulwark_messages::agent_api::ContributionFailureReason;
-use bulwark_types::ids::{BankId, GroupId};
+use bulwark_types::ids::BankId;
 
 use crate::{
     ledger::{LedgerError, OutcomeLost},
@@ -37,8 +36,6 @@ pub enum SubmitError {
         cause: String,
         /// The seconds until its exhausted budget has a unit.
         retry_after_seconds: Option<u32>,
-        /// The candidate without which the bank would contribute.
-        refused_candidate: Option<GroupId>,
     },
     #[error(transparent)]
     Policy(PolicyUnavailable),
@@ -55,23 +52,6 @@ pub enum SubmitError {
     /// The caller submits the request again, under the key's new route.
     #[error("the idempotency key has moved to another shard")]
     Moved,
-}
-
-impl SubmitError {
-    pub fn get_contributor_reason(&self) -> Option<ContributionFailureReason> {
-        match self {
-            Self::Contributor { reason, .. } => Some(*reason),
-            _ => None,
-        }
-    }
-}
-
-impl From<NoCredit> for SubmitError {
-    fn from(_: NoCredit) -> Self {
-        Self::Overloaded {
-            retry_after_ms: RETRY_AFTER_MS,
-        }
-    }
 }
 
 impl From<LedgerError> for SubmitError {

@@ -7,22 +7,20 @@ mod support;
 use std::{fs, time::Duration};
 
 use bulwark_messages::{
-    agent_api::{ContributionRequest, ContributionResponse},
+    batch_api::RowFailure,
     document::JobDocument,
     ledger_api::{BankRequest, BankResponse, JobBatch, JobRecord, JobState},
 };
 use bulwark_mpc::shamir::reconstruct;
 use bulwark_types::{
-    ids::{BankId, Digest, GroupId, JobId},
-    job::{FailureReason, JobHeader, Outcome, SignedResult},
+    ids::{Digest, GroupId},
+    job::{FailureReason, Outcome, SignedResult},
     keys::RootSecret,
     salted_shares::{SaltedShares, combine_digests},
-    subject::BorrowerSalt,
-    testing::BORROWER_ID,
     time::Timestamp,
 };
 use serde_json::{Value, json};
-use support::{History, JOB_TIMEOUT_MS, LEDGER_START_TIME, TestWorld, encode_request};
+use support::{History, LEDGER_START_TIME, TestWorld};
 
 const KEY_PATH: &str = "/v1/checks?idempotency_key=key";
 const STOP_TIME: Timestamp = Timestamp(500_000);
@@ -123,7 +121,7 @@ fn answer_request(jobs: &[JobRecord], request: &BankRequest) -> BankResponse {
                 next_time: (scanned_sequence < jobs.len() as u64).then_some(STOP_TIME),
             })
         }
-        BankRequest::Submit { .. } => BankResponse::Overloaded { retry_after_ms: 1 },
+        BankRequest::SubmitCheck(_) => BankResponse::Overloaded { retry_after_ms: 1 },
         _ => BankResponse::NotFound,
     }
 }
@@ -176,19 +174,12 @@ async fn damaged_secret_gives_no_contribution_even_after_a_chained_rotation() {
     history.secret.activate_version(verifying_key);
     let mut world = TestWorld::start_with_history(history).await;
     let jobs = [build_job(&world, "3", Success, LATER_DEADLINE)];
-    let deadline = LEDGER_START_TIME.add_ms(JOB_TIMEOUT_MS);
-    let call = world.call_agent(encode_request(ContributionRequest {
-        header: JobHeader {
-            submitter: BankId(1),
-            candidates: vec![GroupId(1)],
-            ..(world.cluster).build_header(JobId([1; 16]), &world.policy, deadline, 2)
-        },
-        borrower_id: BORROWER_ID.to_owned(),
-        borrower_salt: BorrowerSalt::default(),
-    }));
-    let response = world.answer_until_finished(call, |request| answer_request(&jobs, request));
-    let ContributionResponse::Unavailable(failure, _) = response.await.unwrap() else {
-        panic!("expected an outage statement");
+    let call = world.request_vote(world.build_batch_header(0..1), false);
+    let vote = world.answer_until_finished(call, |request| answer_request(&jobs, request));
+    let vote = vote.await.unwrap();
+    let (None, [(_, RowFailure::Unavailable(failure))]) = (vote.input_digest, &vote.failures[..])
+    else {
+        panic!("expected an outage, got {vote:?}");
     };
     assert!(failure.detail.contains("root secret"), "{}", failure.detail);
     assert!(world.readiness.has_fault());

@@ -103,6 +103,15 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
         "{node} is not ready for the upgrade: {}",
         failed_subjects.join(", ")
     );
+    match node {
+        NodeId::Ledger(_) => println!(
+            "note: the firewalls must let this replica connect to every agent, and to its shard's workers"
+        ),
+        NodeId::Agent(_) => {
+            println!("note: the firewalls must let this agent connect to every group's members")
+        }
+        NodeId::Worker(_) => {}
+    }
     println!("{node} is ready for the upgrade");
     Ok(())
 }

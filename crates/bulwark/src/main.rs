@@ -20,7 +20,6 @@ mod up;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use bulwark_deploy::BatchSwitch;
 use clap::Parser;
 use rustix::process::{
     DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
@@ -35,7 +34,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "bulwark", version)]
 enum Command {
     /// Start a small cluster, run sample checks, verify their verdicts and stop.
-    Demo(BatchSwitch),
+    Demo,
     /// Run a cluster on this machine until SIGINT or SIGTERM.
     Up(up::UpArguments),
     /// Replay load and faults against a cluster, and check every answer.
@@ -49,12 +48,7 @@ enum Command {
     /// Serve a live status page of a cluster on loopback.
     Dashboard(dashboard::DashboardArguments),
     /// Run one agent, worker or ledger replica.
-    Node {
-        #[command(flatten)]
-        arguments: node::NodeArguments,
-        #[command(flatten)]
-        batches: BatchSwitch,
-    },
+    Node(node::NodeArguments),
     /// Create every process's directory from a plan, with all keys generated here.
     Init(provision::InitArguments),
     /// Create one operator's process directories and their join requests from a plan.
@@ -110,14 +104,14 @@ fn configure_process() -> anyhow::Result<()> {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     configure_process()?;
     match command {
-        Command::Demo(batches) => runtime::block_on(demo::run_demo(batches))?,
+        Command::Demo => runtime::block_on(demo::run_demo())?,
         Command::Up(arguments) => runtime::block_on(up::run_cluster(arguments))?,
         Command::Bench(arguments) => return bulwark_harness::run_bench(*arguments),
         Command::Submit(arguments) => return runtime::block_on(checks::submit_check(arguments)),
         Command::Status(arguments) => return runtime::block_on(checks::print_status(arguments)),
         Command::Verify(arguments) => checks::verify_document(&arguments)?,
         Command::Dashboard(arguments) => runtime::block_on(dashboard::run_dashboard(arguments))?,
-        Command::Node { arguments, batches } => node::run_node(&arguments, batches)?,
+        Command::Node(arguments) => node::run_node(&arguments)?,
         Command::Init(arguments) => provision::initialize_directories(&arguments)?,
         Command::Keygen(arguments) => provision::generate_keys(&arguments)?,
         Command::DeclareNoBook(arguments) => no_book::print_statement(arguments)?,

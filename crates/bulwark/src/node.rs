@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use bulwark_deploy::{BatchSwitch, PARENT_PID_VARIABLE};
+use bulwark_deploy::PARENT_PID_VARIABLE;
 use bulwark_node::ConfigFile;
 use bulwark_types::ids::NodeId;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -22,12 +22,12 @@ pub struct NodeArguments {
     pub data_directory: Option<PathBuf>,
 }
 
-pub fn run_node(arguments: &NodeArguments, batches: BatchSwitch) -> anyhow::Result<()> {
+pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     end_with_parent()?;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     bulwark_node::run_node(arguments.load_config()?, |context| async move {
         match context.config.node {
-            NodeId::Agent(_) => bulwark_agent::run(context, batches.uses_batches).await,
+            NodeId::Agent(_) => bulwark_agent::run(context).await,
             NodeId::Ledger(_) => bulwark_ledger::run(context).await,
             NodeId::Worker(_) => bulwark_worker::run(context).await,
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_deploy::{BatchSwitch, Launcher, LocalCluster};
+use bulwark_deploy::{Launcher, LocalCluster};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -29,17 +29,14 @@ pub fn listen_for_termination() -> anyhow::Result<impl Future<Output = ()>> {
 }
 
 /// Starts `cluster` with this binary and waits until it admits jobs, with a progress bar on a terminal.
-pub async fn start_cluster(cluster: &LocalCluster, batches: BatchSwitch) -> anyhow::Result<()> {
+pub async fn start_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
     let progress = ProgressBar::new(cluster.get_topology().list_endpoints().count() as u64)
         .with_style(ProgressStyle::with_template(
             "{spinner} {bar:30} {pos}/{len} processes ready, {elapsed}",
         )?)
         .with_finish(ProgressFinish::AndClear);
     progress.enable_steady_tick(Duration::from_millis(100));
-    let launcher = Launcher {
-        batches,
-        ..Launcher::new(std::env::current_exe()?)
-    };
+    let launcher = Launcher::new(std::env::current_exe()?);
     let report_progress = |ready_count| progress.set_position(ready_count as u64);
     Ok(cluster
         .start_with_progress(launcher, READY_TIMEOUT, report_progress)

@@ -7,8 +7,7 @@ use std::{
 
 use anyhow::ensure;
 use bulwark_deploy::{
-    AUTHORITY_DIRECTORY, Authority, BatchSwitch, ClusterOptions, DeployError, LocalCluster,
-    MANIFEST_FILE, Plan,
+    AUTHORITY_DIRECTORY, Authority, ClusterOptions, DeployError, LocalCluster, MANIFEST_FILE, Plan,
 };
 use tokio::{
     net::TcpListener,
@@ -46,15 +45,13 @@ pub struct UpArguments {
     /// Applies this file's [settings] as a deployment does [default: any ID and any contributors].
     #[arg(long, value_name = "PLAN.toml")]
     settings: Option<PathBuf>,
-    #[command(flatten)]
-    batches: BatchSwitch,
 }
 
 pub async fn run_cluster(arguments: UpArguments) -> anyhow::Result<()> {
     let termination = runtime::listen_for_termination()?;
     let cluster = open_cluster(&arguments).await?;
     let result = tokio::select! {
-        result = supervise_cluster(&cluster, arguments.batches) => result,
+        result = supervise_cluster(&cluster) => result,
         () = termination => Ok(()),
     };
     cluster.stop().await;
@@ -129,13 +126,13 @@ fn build_options(arguments: &UpArguments, defaults: ClusterOptions) -> ClusterOp
 }
 
 /// Starts the cluster, serves the dashboard and reports processes that end. Returns only an error.
-async fn supervise_cluster(cluster: &LocalCluster, batches: BatchSwitch) -> anyhow::Result<()> {
+async fn supervise_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
     let mut child_signal = signal(SignalKind::child())?;
     println!(
         "starting {}",
         runtime::describe_topology(&cluster.get_topology())
     );
-    runtime::start_cluster(cluster, batches).await?;
+    runtime::start_cluster(cluster).await?;
 
     let manifest = cluster.get_manifest();
     let clients = manifest

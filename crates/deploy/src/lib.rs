@@ -6,7 +6,6 @@
 //! the processes.
 
 mod authority;
-mod batch_switch;
 mod bundle;
 mod error;
 pub mod files;
@@ -20,7 +19,6 @@ mod process_directory;
 mod process_rotation;
 
 pub use authority::{Authority, merge_settings};
-pub use batch_switch::{BATCHES_VARIABLE, BatchSwitch};
 pub use bundle::PublicBundle;
 pub use error::DeployError;
 pub use initialize::{AUTHORITY_DIRECTORY, initialize_cluster};

@@ -46,8 +46,6 @@ pub struct BenchArguments {
     /// Give the new cluster this version of the policy "default" [default: the built-in one]
     #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
     pub(crate) policy_file: Option<PathBuf>,
-    #[command(flatten)]
-    pub(crate) batches: bulwark_deploy::BatchSwitch,
 
     /// Replay this JSON Lines trace
     #[arg(long, value_name = "FILE", conflicts_with_all = ["duration", "timeout_ms", "burst", "joint_percent", "refinance_percent", "hold_percent", "race_rate"])]

@@ -113,7 +113,6 @@ pub(crate) async fn run_on_new_cluster(
     );
 
     let mut launcher = Launcher::new(std::env::current_exe()?);
-    launcher.batches = arguments.batches;
     let injector = Injector::new(cluster.clone(), faults, webhook_port, &mut launcher)?;
     cluster.start(launcher, READY_TIMEOUT).await?;
     injector.take_backups().await?;

@@ -21,10 +21,6 @@ pub enum AgentRequest {
     Contribute(ContributionRequest),
     /// Between the agents of one bank. An encoded `ExchangeMessage` of the journal, answered with another.
     ExchangeJournals(Bytes),
-    /// A message that asks for a `Probe`.
-    RequestProbe,
-    /// A message that shows that the sender can connect to the receiver, which has asked for it.
-    Probe,
     /// Between the agents of one bank. Answered with `()`.
     HoldCallbacks(CallbackHold),
     /// Between the agents of one bank. An encoded message of the holds, answered with `()`.

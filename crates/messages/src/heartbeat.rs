@@ -21,8 +21,10 @@ pub struct Heartbeat {
     pub has_fault: bool,
     /// The agent's own submissions.
     pub demand: Demand,
-    /// The agent's answers since its last heartbeat that had a response. Only monitoring uses them.
+    /// The agent's answers since its previous report. Only monitoring uses them.
     pub submissions: SubmissionCounts,
+    /// Random. An agent repeats a report until it has a response, and a leader counts it once.
+    pub report_id: u64,
 }
 
 /// The answers to submissions that the ledger's totals do not show.

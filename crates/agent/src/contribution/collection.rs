@@ -17,7 +17,6 @@ pub async fn answer_collection_call(agent: &Agent, incoming: Incoming) -> Option
     let NodeId::Ledger(replica) = incoming.from else {
         return None;
     };
-    agent.reachability.record_contact();
     let is_valid = |header: &BatchHeader| {
         header.id.shard == replica.shard && (1..=MAX_ROW_COUNT).contains(&header.rows.len())
     };

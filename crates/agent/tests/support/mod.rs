@@ -1,21 +1,18 @@
-//! A real agent of bank 0 on loopback, with a scripted ledger and scripted other banks.
+//! A real agent of bank 0 on loopback, with a scripted ledger.
 
 #![allow(clippy::unwrap_used)]
 #![allow(dead_code, reason = "each test binary uses a part")]
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    ops::Range,
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use bulwark_messages::{
-    agent_api::{AgentRequest, ContributionReply, ContributionRequest, ContributionResponse},
-    heartbeat::{Heartbeat, HeartbeatResponse},
+    batch_api::{CheckSubmission, CollectionRequest, CollectionResponse, PositionRequest, Vote},
     ledger_api::{
         BankRequest, BankResponse, Directory, GroupStatus, JobScan, LeaderHint, LedgerRequest,
         LedgerResponse,
@@ -24,14 +21,16 @@ use bulwark_messages::{
 };
 use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_sealing::testing::TestCluster;
-use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
+use bulwark_sealing::testing::{TestCheck, TestCluster};
+use bulwark_transport::{CallError, Channel, Inbox, Network, Responder, testing::TestNetwork};
 use bulwark_types::{
+    batch::BatchHeader,
     hold_table::HoldTable,
-    ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
+    ids::{AgentId, BankId, GroupId, JobId, NodeId, ReplicaId, ShardId},
     keys::RootSecret,
     policy::{Policy, PolicyFile, PolicySet},
     shard_settings::ShardSettings,
+    testing::BORROWER_ID,
     time::Timestamp,
     wire,
 };
@@ -57,7 +56,11 @@ const LEADER: LeaderHint = LeaderHint {
     term: 1,
     replica: 0,
 };
-const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const AGENT: NodeId = NodeId::Agent(AgentId {
+    bank: BankId(0),
+    index: 0,
+});
 
 /// A request that waits for the test's answer.
 pub struct LedgerCall {
@@ -68,6 +71,10 @@ pub struct LedgerCall {
 impl LedgerCall {
     pub fn respond(self, response: BankResponse) {
         (self.responder).respond(wire::encode(&LedgerResponse::Bank(response)));
+    }
+
+    pub fn reject(self, cause: &str) {
+        (self.responder).respond(wire::encode(&LedgerResponse::Rejected(cause.into())));
     }
 
     pub fn respond_with_unknown_outcome(self) {
@@ -88,16 +95,11 @@ pub struct TestWorld {
     pub cluster: TestCluster,
     pub policy: Policy,
     pub started_at: Instant,
-    /// The network of bank 1, and its inbox without the probes.
-    pub peer: (Network, mpsc::UnboundedReceiver<Incoming>),
+    /// The network of bank 1.
+    pub peer_network: Network,
     /// The network of the leader.
     pub replica_network: Network,
-    /// Whether bank 1 has received an `AgentRequest::Probe`.
-    pub is_peer_probed: Arc<AtomicBool>,
-    /// Banks 0 to 4 operate group 0, which is always available, and the others group 1.
-    pub is_group_1_available: Arc<AtomicBool>,
     ledger_calls: mpsc::UnboundedReceiver<LedgerCall>,
-    heartbeats: mpsc::UnboundedReceiver<LedgerCall>,
     config: AgentConfig,
     _resources: (TestNetwork, TempDir),
 }
@@ -123,7 +125,7 @@ impl TestWorld {
     async fn start_agent(positions: PositionSourceConfig, history: Option<History>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let mut cluster = TestCluster::new(10, 2, &mut rng);
-        let (node, has_history) = (NodeId::Agent(BankId(0).into()), history.is_some());
+        let (node, has_history) = (AGENT, history.is_some());
         let directory = TempDir::new().unwrap();
         if let Some(history) = history {
             let entry = cluster.topology.banks.get_mut(&BankId(0)).unwrap();
@@ -149,13 +151,11 @@ impl TestWorld {
         let readiness = context.readiness.clone();
         let started_at = Instant::now();
         let (sender, ledger_calls) = mpsc::unbounded_channel();
-        let (heartbeat_sender, heartbeats) = mpsc::unbounded_channel();
         let replica = network.start_node(NodeId::Ledger(ReplicaId {
             shard: ShardId(0),
             replica: 0,
         }));
         let replica_network = replica.0.clone();
-        let is_group_1_available = Arc::new(AtomicBool::new(false));
         let topology = context.topology.borrow().clone();
         let banks = topology.banks.keys().copied().collect();
         let configuration = ShardConfiguration {
@@ -167,40 +167,23 @@ impl TestWorld {
             replica,
             configuration.into(),
             started_at,
-            is_group_1_available.clone(),
             sender,
-            heartbeat_sender,
             has_history,
         ));
-        let agent = tokio::spawn(async { bulwark_agent::run(context, false).await.unwrap() });
+        let agent = tokio::spawn(async { bulwark_agent::run(context).await.unwrap() });
         while !(readiness.is_ready() || has_history && readiness.has_fault()) {
             assert!(!agent.is_finished() && started_at.elapsed() < WAIT_TIMEOUT);
             sleep(Duration::from_millis(5)).await;
         }
-        let (peer_network, mut inbox) = network.start_node(NodeId::Agent(BankId(1).into()));
-        let (sender, peer_requests) = mpsc::unbounded_channel();
-        let is_peer_probed = Arc::new(AtomicBool::new(false));
-        let is_probed = is_peer_probed.clone();
-        tokio::spawn(async move {
-            while let Some(incoming) = inbox.recv().await {
-                match wire::decode(&incoming.payload) {
-                    Ok(AgentRequest::RequestProbe) => {}
-                    Ok(AgentRequest::Probe) => is_probed.store(true, Ordering::SeqCst),
-                    _ => drop(sender.send(incoming)),
-                }
-            }
-        });
+        let (peer_network, _) = network.start_node(NodeId::Agent(BankId(1).into()));
         Self {
             readiness,
             cluster,
             policy,
             started_at,
-            peer: (peer_network, peer_requests),
+            peer_network,
             replica_network,
-            is_peer_probed,
-            is_group_1_available,
             ledger_calls,
-            heartbeats,
             config,
             _resources: (network, directory),
         }
@@ -208,9 +191,19 @@ impl TestWorld {
 
     /// Posts a check with one contributor, and returns the status and the body.
     pub fn post_check(&self, key: &str, contributor: &str) -> JoinHandle<(u16, Value)> {
+        self.post_check_with_policy(key, contributor, "default")
+    }
+
+    pub fn post_check_with_policy(
+        &self,
+        key: &str,
+        contributor: &str,
+        policy: &str,
+    ) -> JoinHandle<(u16, Value)> {
         let body = json!({
-            "borrower_id": "b-1",
+            "borrower_id": BORROWER_ID,
             "contributors": [contributor],
+            "policy": policy,
             "reference": "loan-1",
             "timeout_ms": JOB_TIMEOUT_MS,
             "application": {"monthly_income_cents": 3, "requested_amount_cents": 2, "monthly_payment_cents": 1},
@@ -251,20 +244,6 @@ impl TestWorld {
         .unwrap()
     }
 
-    /// Answers two heartbeats with `response`. The second shows that the agent has applied the first.
-    /// Returns the second.
-    pub async fn answer_heartbeats(&mut self, response: HeartbeatResponse) -> Heartbeat {
-        let mut last_heartbeat = Heartbeat::default();
-        for _ in 0..2 {
-            let call = (timeout(WAIT_TIMEOUT, self.heartbeats.recv()).await.unwrap()).unwrap();
-            if let BankRequest::Heartbeat(heartbeat) = call.request {
-                last_heartbeat = heartbeat;
-            }
-            call.respond(BankResponse::Heartbeat(response.clone()));
-        }
-        last_heartbeat
-    }
-
     /// Answers every ledger request with `get_response` until `task` ends.
     pub async fn answer_until_finished<T>(
         &mut self,
@@ -282,37 +261,71 @@ impl TestWorld {
         }
     }
 
-    /// Sends `payload` from bank 1 to the agent.
-    pub fn call_agent(&self, payload: Bytes) -> JoinHandle<ContributionResponse> {
-        let call = (self.peer.0).call(
-            NodeId::Agent(BankId(0).into()),
-            Channel::Agent,
-            payload,
-            WAIT_TIMEOUT,
-        );
+    /// Waits for the agent's next request, which must submit a check.
+    pub async fn receive_submission(&mut self) -> (Arc<CheckSubmission>, LedgerCall) {
+        let call = self.receive_ledger_call().await;
+        match &call.request {
+            BankRequest::SubmitCheck(submission) => (submission.clone(), call),
+            request => panic!("expected a submission, got {request:?}"),
+        }
+    }
+
+    /// Returns a batch of bank 1's `jobs` about one borrower.
+    pub fn build_batch_header(&self, jobs: Range<u8>) -> BatchHeader {
+        let checks = Vec::from_iter(jobs.map(|job| TestCheck {
+            job_id: JobId([job; 16]),
+            submitter: BankId(1),
+            deadline: LEDGER_START_TIME.add_ms(JOB_TIMEOUT_MS),
+            application: [1; 4],
+            positions: vec![(BankId(0), [0; 3])],
+            is_consortium_wide: false,
+        }));
+        (self.cluster).build_batch_header(GroupId(1), &self.policy, &checks)
+    }
+
+    pub fn encode_position_request(&self, mut header: BatchHeader, may_wait: bool) -> Bytes {
+        let rows = (0..header.rows.len()).map(|index| {
+            (self.cluster).encrypt_row_borrower(
+                &mut header,
+                index,
+                [BORROWER_ID; 2],
+                BankId(0),
+                &mut rand::rng(),
+            )
+        });
+        let (borrowers, keys) = rows.unzip();
+        let request = PositionRequest {
+            header,
+            member_mask: 0b111,
+            ledger_time: LEDGER_START_TIME,
+            history_complete_since: Timestamp(0),
+            retention_ms: None,
+            may_wait,
+            borrowers,
+        };
+        wire::encode(&CollectionRequest::SealPositions(request.into(), keys))
+    }
+
+    /// Sends `payload` from the leader to the agent. The task returns `None` if the agent drops the call.
+    pub fn call_agent(&self, payload: Bytes) -> JoinHandle<Option<CollectionResponse>> {
+        let call = (self.replica_network).call(AGENT, Channel::Batch, payload, WAIT_TIMEOUT);
         tokio::spawn(async {
-            wire::decode::<ContributionReply>(&call.await.unwrap())
-                .unwrap()
-                .response
+            match call.await {
+                Err(CallError::Unanswered) => None,
+                response => Some(wire::decode(&response.unwrap()).unwrap()),
+            }
         })
     }
 
-    /// Waits for the agent's next request to bank 1.
-    pub async fn receive_contribution_request(&mut self) -> (ContributionRequest, Responder) {
-        let incoming = (timeout(WAIT_TIMEOUT, self.peer.1.recv()).await.unwrap()).unwrap();
-        let AgentRequest::Contribute(request) = wire::decode(&incoming.payload).unwrap() else {
-            panic!("expected a contribution request");
-        };
-        (request, incoming.responder)
+    pub fn request_vote(&self, header: BatchHeader, may_wait: bool) -> JoinHandle<Vote> {
+        let call = self.call_agent(self.encode_position_request(header, may_wait));
+        tokio::spawn(async {
+            match call.await.unwrap() {
+                Some(CollectionResponse::Vote(vote)) => vote,
+                response => panic!("expected a vote, got {response:?}"),
+            }
+        })
     }
-}
-
-pub fn encode_request(request: ContributionRequest) -> Bytes {
-    wire::encode(&AgentRequest::Contribute(request))
-}
-
-pub fn encode_reply(response: ContributionResponse) -> Bytes {
-    wire::encode(&ContributionReply::from(response))
 }
 
 /// The agent binds the address later, and by then any socket of 127.0.0.1 could have taken the port.
@@ -327,9 +340,7 @@ async fn serve_ledger(
     (_network, mut inbox): (Network, Inbox),
     configuration: Arc<ShardConfiguration>,
     started_at: Instant,
-    is_group_1_available: Arc<AtomicBool>,
     calls: mpsc::UnboundedSender<LedgerCall>,
-    heartbeats: mpsc::UnboundedSender<LedgerCall>,
     has_history: bool,
 ) {
     let mut long_polls = Vec::new();
@@ -342,10 +353,7 @@ async fn serve_ledger(
             }
             LedgerRequest::Witnessed(_, _, request @ BankRequest::GetDirectory) => {
                 let time = LEDGER_START_TIME.add_ms(started_at.elapsed().as_millis() as u64);
-                LedgerCall { request, responder }.respond(build_directory(
-                    time,
-                    is_group_1_available.load(Ordering::Relaxed),
-                ));
+                LedgerCall { request, responder }.respond(build_directory(time));
             }
             LedgerRequest::Witnessed(_, _, request @ BankRequest::ReportPolicies(_)) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
@@ -373,11 +381,11 @@ async fn serve_ledger(
                 LedgerCall { request, responder }
                     .respond(BankResponse::JobBatch(Default::default()));
             }
-            LedgerRequest::Witnessed(_, _, request @ BankRequest::Heartbeat(_)) => {
-                drop(heartbeats.send(LedgerCall { request, responder }));
-            }
             LedgerRequest::Witnessed(_, _, request)
-                if !matches!(request, BankRequest::ReportWebhook(_)) =>
+                if !matches!(
+                    request,
+                    BankRequest::ReportWebhook(_) | BankRequest::Heartbeat(_)
+                ) =>
             {
                 drop(calls.send(LedgerCall { request, responder }));
             }
@@ -386,7 +394,7 @@ async fn serve_ledger(
     }
 }
 
-fn build_directory(ledger_time: Timestamp, is_group_1_available: bool) -> BankResponse {
+fn build_directory(ledger_time: Timestamp) -> BankResponse {
     BankResponse::Directory(Box::new(Directory {
         min_slot_revision: 0,
         ledger_time,
@@ -396,17 +404,15 @@ fn build_directory(ledger_time: Timestamp, is_group_1_available: bool) -> BankRe
         silent_workers: Vec::new(),
         totals: Default::default(),
         policies: Default::default(),
-        groups: Vec::from(
-            [(0, true), (1, is_group_1_available)].map(|(group, is_available)| GroupStatus {
-                group: GroupId(group),
-                public_key: Default::default(),
-                is_available,
-                coordinator: 0,
-                stock_block_count: 10_000,
-                leased_count: 0,
-                queued_count: 0,
-                health: Default::default(),
-            }),
-        ),
+        groups: Vec::from([0, 1].map(|group| GroupStatus {
+            group: GroupId(group),
+            public_key: Default::default(),
+            is_available: true,
+            coordinator: 0,
+            stock_block_count: 10_000,
+            leased_count: 0,
+            queued_count: 0,
+            health: Default::default(),
+        })),
     }))
 }

@@ -6,7 +6,7 @@ mod samples;
 use std::time::Instant;
 
 use anyhow::{Context, anyhow};
-use bulwark_deploy::{BatchSwitch, ClusterOptions, LocalCluster};
+use bulwark_deploy::{ClusterOptions, LocalCluster};
 use bulwark_types::{
     ids::{BankId, NodeId, WorkerId},
     receipt::ReceiptState,
@@ -21,7 +21,7 @@ use crate::{checks::describe_verdict, runtime};
 
 const SUBMITTER: BankId = BankId(0);
 
-pub async fn run_demo(batches: BatchSwitch) -> anyhow::Result<()> {
+pub async fn run_demo() -> anyhow::Result<()> {
     let termination = runtime::listen_for_termination()?;
     let directory = tempfile::Builder::new().prefix("bulwark-demo-").tempdir()?;
     let positions_directory = directory.path().join("positions");
@@ -34,7 +34,7 @@ pub async fn run_demo(batches: BatchSwitch) -> anyhow::Result<()> {
     };
     let cluster = LocalCluster::create(&directory.path().join("cluster"), &options)?;
     let result = tokio::select! {
-        result = run_samples(&cluster, callbacks, batches) => Some(result),
+        result = run_samples(&cluster, callbacks) => Some(result),
         () = termination => None,
     };
     cluster.stop().await;
@@ -48,18 +48,14 @@ pub async fn run_demo(batches: BatchSwitch) -> anyhow::Result<()> {
         })
 }
 
-async fn run_samples(
-    cluster: &LocalCluster,
-    callbacks: CallbackServer,
-    batches: BatchSwitch,
-) -> anyhow::Result<()> {
+async fn run_samples(cluster: &LocalCluster, callbacks: CallbackServer) -> anyhow::Result<()> {
     let topology = cluster.get_topology();
     println!(
         "Starting {}, each a process of its own.",
         runtime::describe_topology(&topology)
     );
     let start = Instant::now();
-    runtime::start_cluster(cluster, batches).await?;
+    runtime::start_cluster(cluster).await?;
     println!(
         "Ready after {:.1} s: each group has generated its signing key and a stock of triples.",
         start.elapsed().as_secs_f64()

@@ -111,9 +111,7 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
             break document.job_id;
         }
     };
-    let metric = "bulwark_agent_bypassed_requests_total";
-    let mut bypass_count = fetch_metric(&cluster, parse_node(SUBMITTER_AGENTS[0]), metric).await;
-    // With batches, the leader chooses the agent.
+    let mut bypass_count = 0.0;
     for replica in (0..5).map(|index| parse_node(&format!("ledger:0:{index}"))) {
         bypass_count +=
             fetch_metric(&cluster, replica, "bulwark_ledger_bypassed_agents_total").await;
@@ -126,7 +124,7 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
 #[tokio::test]
 async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
     let workspace = Workspace::acquire().await;
-    let cluster = workspace.start_cluster_on_path(build_options(), true).await;
+    let cluster = workspace.start_cluster(build_options()).await;
     let ([desk, _], agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
     let count_contributions = |agent| {
         read_audit_log(&cluster, agent)
@@ -159,34 +157,6 @@ async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
             .await
             .unwrap_err();
         count_contributions(agents[1]) > earlier_count
-    })
-    .await;
-    start_agent(&cluster, agents[0]).await;
-    assert_eq!(count_verdicts(&desk, &key).await, QUERY_COUNT - 1);
-}
-
-#[tokio::test]
-async fn retry_that_reaches_the_second_agent_costs_no_second_unit_without_batches() {
-    let workspace = Workspace::acquire().await;
-    let cluster = workspace
-        .start_cluster_on_path(build_options(), false)
-        .await;
-    let ([desk, _], agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
-    // A slow first agent is bypassed.
-    let (mut key, mut request) = (String::new(), Value::Null);
-    wait_until("only the first agent contributes", async || {
-        key = format!("b-{}", rand::random::<u32>());
-        request = build_request(&key);
-        request["timeout_ms"] = json!(60_000);
-        let job_id = desk.run_check(&key, &request).await.job_id.to_string();
-        agents.map(|agent| read_audit_log(&cluster, agent).contains(&job_id)) == [true, false]
-    })
-    .await;
-    cluster.stop_process(agents[0]).await;
-    let earlier_log = read_audit_log(&cluster, agents[1]);
-    wait_until("the retry reaches the second agent", async || {
-        desk.submit_check(&key, &request).await;
-        read_audit_log(&cluster, agents[1]) != earlier_log
     })
     .await;
     start_agent(&cluster, agents[0]).await;

@@ -27,7 +27,7 @@ async fn start_with_live_jobs(workspace: &Workspace) -> (LocalCluster, Vec<(Stri
         positions_directory: Some(workspace.to_path_buf()),
         ..build_small_options()
     };
-    let cluster = workspace.start_cluster_on_path(options, true).await;
+    let cluster = workspace.start_cluster(options).await;
     let jobs = submit_with_borrower_ids(&cluster, 60_000).await;
     (cluster, jobs)
 }

@@ -242,7 +242,7 @@ async fn consortium_can_require_that_every_bank_is_asked() {
 }
 
 #[tokio::test]
-async fn bank_that_no_agent_can_connect_to_is_missing_and_not_ready() {
+async fn bank_that_no_replica_can_connect_to_is_missing_and_not_ready() {
     let fixture = Fixture::start(build_small_options()).await;
     let (cluster, agent) = (&fixture.cluster, NodeId::Agent(LENDER.into()));
     let process = cluster.get_process(agent).unwrap();

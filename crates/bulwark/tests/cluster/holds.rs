@@ -55,7 +55,7 @@ async fn start_cluster(
         ..build_small_options()
     };
     write_book(&workspace.join("bank-00.csv"), 3600, None);
-    workspace.start_cluster_on_path(options, true).await
+    workspace.start_cluster(options).await
 }
 
 /// Writes a book of 200 other borrowers, which is `age_seconds` old. `loan` is a loan's ID and its borrower's.

@@ -1,6 +1,33 @@
-//! Spellings of an `Idempotency-Key`.
+//! Spellings of an `Idempotency-Key`, and retries.
 
-use crate::support::{Workspace, build_small_options, connect_desk, desk::build_request};
+use crate::support::{
+    Workspace, build_small_options, connect_desk,
+    desk::build_request,
+    parse_node,
+    paused_workers::{is_worker, list_nodes},
+    wait_until,
+};
+
+#[tokio::test]
+async fn retry_returns_its_job_while_new_checks_are_refused() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, mut request) = (connect_desk(&cluster), build_request("b-1"));
+    let job_id = desk.run_check("saved", &request).await.job_id;
+    request["timeout_ms"] = 1000.into();
+    let contributor = vec![parse_node("bank:bank-01")];
+    for (nodes, expected) in [(contributor, 424), (list_nodes(&cluster, is_worker), 429)] {
+        (nodes.iter()).for_each(|&node| cluster.kill_process(node).unwrap());
+        wait_until("a new check is refused", async || {
+            let response = desk.build_submission("new", &request).send().await;
+            response.unwrap().status() == expected
+        })
+        .await;
+        let response = desk.build_submission("saved", &request).send().await;
+        let document: serde_json::Value = response.unwrap().json().await.unwrap();
+        assert_eq!(document["job_id"], job_id.to_string(), "{document}");
+    }
+}
 
 #[tokio::test]
 async fn quoted_key_names_the_job_of_its_content() {

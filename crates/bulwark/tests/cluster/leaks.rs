@@ -82,16 +82,6 @@ fn assert_planted_leaks_are_found(process: &ProcessManifest, path: &Path) {
 
 #[tokio::test]
 async fn storage_and_logs_hold_no_input() {
-    scan_cluster(true, &["raft"]).await;
-}
-
-#[tokio::test]
-async fn storage_and_logs_hold_no_input_without_batches() {
-    scan_cluster(false, &["raft", "inputs"]).await;
-}
-
-/// A replica stores jobs in each of `job_directories`.
-async fn scan_cluster(uses_batches: bool, job_directories: &[&str]) {
     let workspace = Workspace::acquire().await;
     for (bank, amounts) in [("bank-01", &AMOUNTS[3..6]), ("bank-02", &AMOUNTS[6..])] {
         let row = format!(
@@ -108,7 +98,7 @@ async fn scan_cluster(uses_batches: bool, job_directories: &[&str]) {
         positions_directory: Some(workspace.to_path_buf()),
         ..build_small_options()
     };
-    let cluster = workspace.start_cluster_on_path(options, uses_batches).await;
+    let cluster = workspace.start_cluster(options).await;
     let desk = connect_desk(&cluster);
     let mut request = build_request(BORROWER_ID);
     request["application"] = json!({
@@ -152,13 +142,11 @@ async fn scan_cluster(uses_batches: bool, job_directories: &[&str]) {
         assert_eq!(find_leaks(process), [] as [PathBuf; 0]);
     }
     // The scan can read the replicas' storage: it finds what they do hold.
-    for subdirectory in job_directories {
-        let holders = processes.iter().filter(|process| {
-            let directory = process.data_directory.join(subdirectory);
-            (find_files(process, &job_ids).iter()).any(|path| path.starts_with(&directory))
-        });
-        assert!(holders.count() >= 3, "{subdirectory}");
-    }
+    let holders = processes.iter().filter(|process| {
+        let directory = process.data_directory.join("raft");
+        (find_files(process, &job_ids).iter()).any(|path| path.starts_with(&directory))
+    });
+    assert!(holders.count() >= 3);
     let worker = processes
         .iter()
         .find(|process| matches!(process.name, NodeId::Worker(_)))

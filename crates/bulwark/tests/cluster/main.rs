@@ -22,7 +22,6 @@ mod growth;
 mod history;
 mod holds;
 mod idempotency;
-mod inputs;
 mod known_bugs;
 mod layouts;
 mod leaks;

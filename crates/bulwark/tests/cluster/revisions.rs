@@ -431,7 +431,6 @@ async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {
                 let (key, mut request) = generate_check();
                 request["timeout_ms"] = 3000.into();
                 let response = desk.build_submission(&key, &request).send().await.unwrap();
-                // With batches, the status is 503.
                 if response.status() == 424
                     || response.text().await.unwrap().contains("different keys")
                 {

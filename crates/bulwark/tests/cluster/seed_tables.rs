@@ -31,9 +31,7 @@ async fn wait_for_short_position(cluster: &LocalCluster, key_prefix: &str) {
 #[tokio::test]
 async fn positions_have_no_seeds_also_after_a_restart_with_a_lost_table() {
     let workspace = Workspace::acquire().await;
-    let cluster = workspace
-        .start_cluster_on_path(build_small_options(), true)
-        .await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
     wait_for_short_position(&cluster, "first").await;
 
     let workers = Vec::from_iter(

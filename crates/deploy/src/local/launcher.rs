@@ -15,7 +15,7 @@ use std::{
 use bulwark_types::ids::NodeId;
 
 use super::scheduling::Scheduling;
-use crate::{BATCHES_VARIABLE, BatchSwitch, DeployError, ProcessManifest, error::WithPath};
+use crate::{DeployError, ProcessManifest, error::WithPath};
 
 /// Tells `bulwark node` to have the kernel kill it when the process with this ID ends.
 pub const PARENT_PID_VARIABLE: &str = "BULWARK_PARENT_PID";
@@ -27,8 +27,6 @@ pub struct Launcher {
     pub binary: PathBuf,
     /// Extra environment variables of individual processes, at every start.
     pub environments: BTreeMap<NodeId, Vec<(OsString, OsString)>>,
-    /// If it is off, the processes inherit this one's [`BATCHES_VARIABLE`].
-    pub batches: BatchSwitch,
 }
 
 type SpawnRequest = (Command, mpsc::SyncSender<io::Result<Child>>);
@@ -53,7 +51,6 @@ impl Launcher {
         Self {
             binary: binary.into(),
             environments: BTreeMap::new(),
-            batches: BatchSwitch::default(),
         }
     }
 
@@ -73,7 +70,6 @@ impl Launcher {
         command
             .args(&process.command[1..])
             .env(PARENT_PID_VARIABLE, std::process::id().to_string())
-            .envs((self.batches.uses_batches).then_some((BATCHES_VARIABLE, "true")))
             .envs(
                 self.environments
                     .get(&process.name)

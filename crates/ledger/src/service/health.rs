@@ -14,7 +14,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A follower takes over if it could serve better in this many consecutive checks.
 const CHECK_COUNT: usize = 4;
 /// A follower with any further client takes over after this many consecutive checks, which outlast a reconnection.
-const PARTIAL_CUT_CHECK_COUNT: usize = 20;
+const PARTIAL_CUT_CHECK_COUNT: usize = 10;
 /// A replica hands over for at most one such cut in this time, since a client can choose its connections.
 const PARTIAL_CUT_HANDOVER_INTERVAL: Duration = Duration::from_secs(600);
 /// The age at which a read of the terminal store counts as stalled.

@@ -27,12 +27,7 @@ impl Ledger {
         };
         // The agent repeats the counts of a heartbeat that has no response.
         let term = self.status.borrow().term;
-        (self.observations.lock()).record_heartbeat(
-            term,
-            agent,
-            heartbeat.submissions,
-            heartbeat.has_fault,
-        );
+        (self.observations.lock()).record_heartbeat(term, agent, &heartbeat);
         let (topology, now) = ((self.get_view)().topology, Instant::now());
         // This replica does not know how many agents a bank of a newer revision has.
         let unknown_agents = (self.get_settings().banks.into_iter())

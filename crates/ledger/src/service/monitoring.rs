@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::Role;
-use bulwark_messages::heartbeat::{AgentReport, SubmissionCounts};
+use bulwark_messages::heartbeat::{AgentReport, Heartbeat, SubmissionCounts};
 use bulwark_types::{
     ids::{AgentId, WorkerId},
     topology::Topology,
@@ -27,6 +27,7 @@ const POLL_GRACE_PERIOD: Duration = Duration::from_secs(2);
 pub(super) struct TermReports {
     pub submissions: SubmissionCounts,
     pub agents: BTreeMap<AgentId, AgentReport>,
+    last_report_ids: BTreeMap<AgentId, u64>,
 }
 
 pub(super) struct Observations {
@@ -53,18 +54,15 @@ impl Observations {
         (self.poll_deadlines).insert(worker, compute_wait_deadline(wait_ms));
     }
 
-    pub fn record_heartbeat(
-        &mut self,
-        term: u64,
-        agent: AgentId,
-        submissions: SubmissionCounts,
-        has_fault: bool,
-    ) {
+    pub fn record_heartbeat(&mut self, term: u64, agent: AgentId, heartbeat: &Heartbeat) {
         let reports = self.get_reports(term);
-        reports.submissions += submissions;
         let report = reports.agents.entry(agent).or_default();
-        report.heartbeat_count += 1;
-        report.has_fault = has_fault;
+        report.has_fault = heartbeat.has_fault;
+        // The response to a report can be lost, or arrive after the agent's timeout.
+        if reports.last_report_ids.insert(agent, heartbeat.report_id) != Some(heartbeat.report_id) {
+            reports.submissions += heartbeat.submissions;
+            report.heartbeat_count += 1;
+        }
     }
 
     pub fn get_reports(&mut self, term: u64) -> &mut TermReports {
@@ -187,6 +185,26 @@ impl Ledger {
             ("expired", totals.expired_count),
         ] {
             counter!("bulwark_ledger_terminal_jobs_total", "state" => name).absolute(count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_types::ids::BankId;
+
+    use super::*;
+
+    #[test]
+    fn repeated_report_counts_once() {
+        let mut observations = Observations::new(Instant::now());
+        let mut heartbeat = Heartbeat::default();
+        heartbeat.submissions.unknown_count = 4;
+        for (bank, report_id, expected_count) in [(0, 7, 4), (1, 7, 8), (0, 7, 8), (0, 9, 12)] {
+            heartbeat.report_id = report_id;
+            observations.record_heartbeat(1, BankId(bank).into(), &heartbeat);
+            let counts = observations.get_reports(1).submissions;
+            assert_eq!(counts.unknown_count, expected_count);
         }
     }
 }

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_deploy::{BATCHES_VARIABLE, ClusterOptions, Launcher, LocalCluster, build_http_client};
+use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster, build_http_client};
 use bulwark_types::ids::NodeId;
 use tempfile::TempDir;
 use tokio::{
@@ -68,29 +68,7 @@ impl Workspace {
 
     /// Creates a cluster in `cluster/`, starts it with debug logs and waits until it is ready.
     pub async fn start_cluster(&self, options: ClusterOptions) -> LocalCluster {
-        self.start_with_variables(options, &[]).await
-    }
-
-    /// Like [`Self::start_cluster`], for a test that observes one path of the checks.
-    pub async fn start_cluster_on_path(
-        &self,
-        options: ClusterOptions,
-        uses_batches: bool,
-    ) -> LocalCluster {
-        self.start_with_variables(options, &[(BATCHES_VARIABLE, &uses_batches.to_string())])
-            .await
-    }
-
-    async fn start_with_variables(
-        &self,
-        options: ClusterOptions,
-        variables: &[(&str, &str)],
-    ) -> LocalCluster {
-        let variables = variables
-            .iter()
-            .chain(&[("BULWARK_LOG", "debug,openraft=info")]);
-        let environment =
-            Vec::from_iter(variables.map(|(name, value)| (name.into(), value.into())));
+        let environment = vec![("BULWARK_LOG".into(), "debug,openraft=info".into())];
         let cluster = LocalCluster::create(&self.join("cluster"), &options).unwrap();
         let mut launcher = Launcher::new(BINARY);
         for (node, _) in cluster.get_topology().list_endpoints() {
