@@ -24,3 +24,6 @@ test that demanded ten handovers in a row for one client, each within 3 s, which
 `leadership_moves_after_every_new_cut_of_one_client` has the replaced test's ten rounds, and is expected to fail.
 
 **Cost.** Sixteen small calls a second at the leader, with a new request of wire version 5. An earlier release refuses it, and is then no successor.
+
+**The wait is now 2.5 s.** With the 1.5 s after which a cut connection closes, 5 s made the handover come 6.5 s after the cut. The matrix cell `leader.cut-link.agent` allows 5 s, and failed when the cut bank
+submitted in between: 321 of 325 checks were on time. 2.5 s still outlasts two reconnections.
