@@ -169,15 +169,15 @@ impl Run {
     fn get_view(&self, change: &Change, hidden_one: [Fp; 5]) -> Vec<Vec<Fp>> {
         let (mut input_shares, mut proofs) = (self.input_shares.clone(), self.proofs.clone());
         let batches = array::from_fn(|member| {
-            let mut columns = self.batches[member].columns.clone();
+            let mut batch = BlockBatch::clone(&self.batches[member]);
             for &(hidden, increment) in change {
                 *match hidden {
                     Hidden::Input(index) => &mut input_shares[member][index],
                     Hidden::Sharing { proof, index } => &mut proofs[proof].shares[member][index],
-                    Hidden::Block { block, column } => &mut columns[column][block],
+                    Hidden::Block { block, column } => batch.get_share_mut(block, column),
                 } += increment * hidden_one[member];
             }
-            Arc::new(BlockBatch { columns })
+            Arc::new(batch)
         });
         let input_shares = append_proofs(&input_shares, &proofs);
         let mut view = vec![Vec::new(); 1 + self.openings.len()];

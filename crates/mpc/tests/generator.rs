@@ -120,7 +120,7 @@ fn malformed_messages_name_their_fault() {
         build_error("length")
     );
     assert_eq!(
-        deliver(1, 0, |message| message[0] = 2),
+        deliver(1, 0, |message| message[0] = 1),
         build_error("version")
     );
     assert_eq!(

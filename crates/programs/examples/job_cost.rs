@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bulwark_mpc::Outcome;
 use bulwark_mpc::field::{Fp, count_encoded_bytes};
-use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
+use bulwark_mpc::preprocessing::{BlockBatch, DEFAULT_BATCH_BLOCK_COUNT};
 use bulwark_mpc::testing::{LocalCommittee, finish_evaluation, start_evaluators};
 use bulwark_programs::loan;
 use bulwark_programs::testing::share_loan_inputs;
@@ -42,12 +42,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     let inputs = [650_000, 2_500_000, 48_000, 0, 1000, 18_000_000, 0, 120_000].map(Fp::new);
 
     let mut committee = LocalCommittee::new(1, batch_block_count);
-    let (mut batches, mut offset) = (Vec::new(), 0);
+    let (mut batches, mut offset) = (Vec::<[Arc<BlockBatch>; 5]>::new(), 0);
     let (mut generation_time, mut online_time) = (Duration::ZERO, Duration::ZERO);
     for _ in 0..JOB_COUNT {
         let input_shares = share_loan_inputs(&inputs, &mut rand::rng());
         let start = Instant::now();
-        batches.drain(..offset / batch_block_count);
+        for shares in batches.drain(..offset / batch_block_count) {
+            for (generator, batch) in committee.generators.iter_mut().zip(shares) {
+                generator.recycle_batch(Arc::into_inner(batch).ok_or("the batch is in use")?);
+            }
+        }
         offset %= batch_block_count;
         while batches.len() * batch_block_count < offset + block_count {
             batches.push(committee.generate_batch());

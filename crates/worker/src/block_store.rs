@@ -98,8 +98,10 @@ impl BlockStore {
         (self.epochs.get(&range.epoch)).is_some_and(|blocks| blocks.get_end() < range.end)
     }
 
-    /// Drops the blocks of `epoch` below `floor`, and the epoch itself if `floor` is `u64::MAX`.
-    pub(crate) fn raise_floor(&mut self, epoch: EpochId, floor: u64) {
+    /// Drops the blocks of `epoch` below `floor`, and the epoch itself if `floor` is `u64::MAX`. Returns the
+    /// batches below a finite `floor` that no session uses.
+    pub(crate) fn raise_floor(&mut self, epoch: EpochId, floor: u64) -> Vec<BlockBatch> {
+        let mut used_batches = Vec::new();
         if floor == u64::MAX {
             self.epochs.remove(&epoch);
         } else if let Some(blocks) = self
@@ -109,9 +111,11 @@ impl BlockStore {
         {
             blocks.floor = floor;
             let first_index = (floor / blocks.batch_block_count).min(blocks.batch_count);
-            blocks.batches.retain(|&index, _| index >= first_index);
+            let batches = blocks.batches.extract_if(..first_index, |_, _| true);
+            used_batches.extend(batches.filter_map(|(_, batch)| Arc::into_inner(batch)));
             blocks.bound_ranges.retain(|_, end| *end > floor);
         }
+        used_batches
     }
 
     /// Remembers a lease of `range`, also one in which this member has no part.

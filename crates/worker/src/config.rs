@@ -50,7 +50,7 @@ impl Default for WorkerConfig {
             plan_timeout: Duration::from_millis(100),
             max_lease_count: 32,
             batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,
-            // 190 jobs of the default policy, or 84 MB per member.
+            // 190 jobs of the default policy, or 89 MB per member.
             pool_block_count: 60_000,
             max_batch_count: 16,
             refill_batch_count: 5,

@@ -23,6 +23,7 @@ mod participant;
 mod runtime;
 mod seats;
 mod seeds;
+mod spare_batches;
 mod timing;
 mod utilization;
 mod worker;

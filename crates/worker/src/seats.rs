@@ -24,6 +24,7 @@ use crate::{
     context::Context,
     lateness::BatchWaits,
     message::{EpochPlan, Generation, GuestStatus},
+    spare_batches::SpareBatches,
 };
 
 /// A guest seat ends this long after the last request.
@@ -73,7 +74,10 @@ struct SeatState {
     plan: Arc<EpochPlan>,
     /// `None` after an error, and once the epoch has ended.
     generator: Option<Generator>,
+    /// The batches that the coordinator has started.
     batch_count: u64,
+    /// Those of them that this seat has started.
+    started_count: u64,
     waits: BatchWaits,
     /// The members whose first message this worker has acknowledged as a guest.
     acknowledged_seats: MemberSet,
@@ -101,6 +105,7 @@ impl EarlyMessages {
 
 #[derive(Default)]
 pub(crate) struct Seats {
+    pub(crate) spare_batches: SpareBatches,
     early_messages: EarlyMessages,
     /// An entry is only ever replaced by a newer epoch, so no epoch gets two sets of keys.
     states: BTreeMap<(GroupId, bool), SeatState>,
@@ -169,6 +174,26 @@ impl Seats {
         context.send(sender, Message::GuestStatus(GuestStatus { load, ..status }));
     }
 
+    pub(crate) fn has_unstarted_batch(&self) -> bool {
+        self.states.values().any(SeatState::has_unstarted_batch)
+    }
+
+    /// Starts one batch that is due, if any. Returns whether the group's own stock has changed.
+    pub(crate) fn start_next_batch(
+        &mut self,
+        context: &mut Context,
+        store: &mut BlockStore,
+    ) -> bool {
+        (self
+            .states
+            .values_mut()
+            .find(|state| state.has_unstarted_batch()))
+        .is_some_and(|state| {
+            let result = state.start_batch(&mut self.spare_batches);
+            state.take_outputs(context, store, &mut self.spare_batches, result)
+        })
+    }
+
     /// Returns whether the group's own stock has changed. Only a member of a group starts an epoch of it.
     pub(crate) fn handle_generation(
         &mut self,
@@ -216,6 +241,7 @@ impl Seats {
                     plan: plan.clone(),
                     generator,
                     batch_count: 0,
+                    started_count: 0,
                     waits: BatchWaits::default(),
                     acknowledged_seats: MemberSet::default(),
                 },
@@ -228,14 +254,8 @@ impl Seats {
         else {
             return false;
         };
-        let mut has_changed = match state.run_generator(context, store, sender_seat, message) {
-            Ok(has_finished_batch) => is_member && has_finished_batch,
-            Err(error) => {
-                tracing::warn!(group = %state.plan.group, %error, "left the epoch");
-                state.generator = None;
-                false
-            }
-        };
+        let result = state.handle_message(context, sender_seat, message);
+        let mut has_changed = state.take_outputs(context, store, &mut self.spare_batches, result);
         for (sender, message) in early_messages.messages {
             has_changed |= self.handle_generation(context, store, sender, message);
         }
@@ -244,21 +264,31 @@ impl Seats {
 }
 
 impl SeatState {
-    /// Returns whether a batch has finished.
-    fn run_generator(
+    fn has_unstarted_batch(&self) -> bool {
+        self.generator.is_some() && self.started_count < self.batch_count
+    }
+
+    fn start_batch(&mut self, spare_batches: &mut SpareBatches) -> Result<(), GeneratorError> {
+        let Some(generator) = &mut self.generator else {
+            return Ok(());
+        };
+        if let Some(batch) = spare_batches.take_batch() {
+            generator.recycle_batch(batch);
+        }
+        self.started_count += 1;
+        generator.start_batch(self.started_count - 1)
+    }
+
+    fn handle_message(
         &mut self,
         context: &mut Context,
-        store: &mut BlockStore,
         sender_seat: usize,
         message: Generation,
-    ) -> Result<bool, GeneratorError> {
+    ) -> Result<(), GeneratorError> {
         let Some(generator) = &mut self.generator else {
-            return Ok(false);
+            return Ok(());
         };
-        while self.batch_count < message.batch_count {
-            generator.start_batch(self.batch_count)?;
-            self.batch_count += 1;
-        }
+        self.batch_count = self.batch_count.max(message.batch_count);
         let (sender, seat) = (self.plan.seats[sender_seat].worker, sender_seat as u8);
         if sender.group != self.plan.group {
             self.waits.record_guest_message(seat);
@@ -274,6 +304,24 @@ impl SeatState {
         if !message.payload.is_empty() {
             generator.handle_message(sender_seat, message.payload)?;
         }
+        Ok(())
+    }
+
+    /// Takes the `result` of a call of the generator. Returns whether the group's own stock has changed.
+    fn take_outputs(
+        &mut self,
+        context: &mut Context,
+        store: &mut BlockStore,
+        spare_batches: &mut SpareBatches,
+        result: Result<(), GeneratorError>,
+    ) -> bool {
+        if let Err(error) = result {
+            tracing::warn!(group = %self.plan.group, %error, "left the epoch");
+            self.generator = None;
+        }
+        let Some(generator) = &mut self.generator else {
+            return false;
+        };
         self.waits.observe_generator(context.get_now(), generator);
         while let Some((seat, payload)) = generator.poll_message() {
             let message = Generation {
@@ -285,14 +333,15 @@ impl SeatState {
         }
         let mut has_finished_batch = false;
         while let Some((index, batch)) = generator.poll_batch() {
-            has_finished_batch = true;
             if self.plan.group == context.id.group {
+                has_finished_batch = true;
                 context.counters.generated_block_count += batch.get_block_count() as u64;
                 store.insert_batch(self.plan.epoch, index, batch);
             } else {
                 context.counters.guest_block_count += batch.get_block_count() as u64;
+                spare_batches.insert_batch(context.get_now(), batch);
             }
         }
-        Ok(has_finished_batch)
+        has_finished_batch
     }
 }

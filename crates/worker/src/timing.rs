@@ -1,4 +1,4 @@
-//! The fixed durations of batch leases. [`WorkerConfig`](crate::WorkerConfig) has the timeouts.
+//! A worker's fixed durations. [`WorkerConfig`](crate::WorkerConfig) has the timeouts.
 
 use std::time::Duration;
 
@@ -10,5 +10,7 @@ pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const EVALUATION_TIME_PER_BLOCK: Duration = Duration::from_micros(3);
 /// A member is distant if its least round trip exceeds twice that of a quorum by this much.
 pub(crate) const DISTANCE_MARGIN: Duration = Duration::from_millis(5);
+/// The memory of used blocks waits this long for a new batch, and is then erased.
+pub(crate) const SPARE_BATCH_LIFETIME: Duration = Duration::from_millis(500);
 
 const _: () = assert!(EXPIRY_INTERVAL.as_millis() * 10 < MAX_LIFETIME.as_millis());

@@ -228,6 +228,15 @@ impl Worker {
         if std::mem::take(&mut self.has_new_slice) {
             let (member, mut environment) = self.borrow_member();
             member.take_steps(&mut environment);
+            // Each start builds a large message, which should leave while it is in the cache.
+            if self.context.outputs.is_empty()
+                && !self.member.has_work()
+                && self
+                    .seats
+                    .start_next_batch(&mut self.context, &mut self.store)
+            {
+                self.record_new_blocks();
+            }
         }
         if std::mem::take(&mut self.has_new_input) {
             self.process_inputs();
@@ -243,7 +252,10 @@ impl Worker {
 
     /// Returns the monotonic time of the next [`Self::handle_timeout`], which may be the present.
     pub fn get_next_timeout(&self) -> Duration {
-        match self.context.loopback.is_empty() && !self.member.has_work() {
+        match self.context.loopback.is_empty()
+            && !self.member.has_work()
+            && !self.seats.has_unstarted_batch()
+        {
             true => self.context.clock.get_monotonic_wake_time(),
             false => self.context.clock.get_monotonic_now(),
         }
@@ -360,10 +372,7 @@ impl Worker {
                     .seats
                     .handle_generation(context, &mut self.store, sender, message)
                 {
-                    self.election.record_finished_batch();
-                    self.member.handle_new_blocks();
-                    self.liveness
-                        .set_own_stock(context, self.store.list_holdings(), true);
+                    self.record_new_blocks();
                 }
             }
             message if is_member => self.route_member_message(sender.member, message),
@@ -378,6 +387,13 @@ impl Worker {
             }
             _ => tracing::warn!(?sender, "ignored a message that only a member may send"),
         }
+    }
+
+    fn record_new_blocks(&mut self) {
+        self.has_new_input = true;
+        self.election.record_finished_batch();
+        self.member.handle_new_blocks();
+        (self.liveness).set_own_stock(&self.context, self.store.list_holdings(), true);
     }
 
     fn build_guest_status(&self) -> GuestStatus {
@@ -475,11 +491,13 @@ impl Worker {
     }
 
     fn apply_retention(&mut self, retention: &Retention) {
+        self.member.drop_sessions(&retention.batch_tokens);
         for &(epoch, floor) in &retention.floors {
-            self.store.raise_floor(epoch, floor);
+            for batch in self.store.raise_floor(epoch, floor) {
+                (self.seats.spare_batches).insert_batch(self.context.get_now(), batch);
+            }
         }
         (self.seats).stop_generators(self.context.id.group, retention.first_epochs);
-        self.member.drop_sessions(&retention.batch_tokens);
         self.participant
             .drop_sessions(&self.context, &retention.tokens);
     }
@@ -527,6 +545,7 @@ impl Worker {
         self.context
             .clock
             .reset_wake_time(now + self.context.config.heartbeat_interval);
+        self.seats.spare_batches.drop_expired(now);
         // A spare has no key, no peers and no jobs. It only answers requests and generation.
         if self.context.id.is_spare() {
             return;

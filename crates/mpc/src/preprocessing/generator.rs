@@ -9,9 +9,12 @@ use rand::CryptoRng;
 use super::gates::Seat;
 use super::keys::{EpochKeys, get_payload_length};
 use super::layout::LEVELS;
-use super::message::{Header, build_key_message, get_column_length, parse_message};
+use super::message::{
+    Header, build_key_message, count_message_columns, get_column_length, parse_message,
+};
 use super::ring::Rings;
-use super::run::{BatchRun, Outbox, count_message_columns};
+use super::run::{BatchRun, Outbox};
+use super::tile::Scratch;
 use super::{BlockBatch, GeneratorError, MAX_BATCH_BLOCK_COUNT, MAX_BATCHES_IN_FLIGHT, SEAT_COUNT};
 use crate::field::Fp;
 
@@ -39,6 +42,9 @@ pub struct Generator {
     /// Started batches, up to `last_started_index`, and above it those with early messages.
     runs: BTreeMap<u64, BatchRun>,
     started_indexes: BTreeSet<u64>,
+    /// The memory for the next batch.
+    spare_batch: Option<BlockBatch>,
+    scratch: Scratch,
     outbox: Outbox,
     finished_batches: VecDeque<(u64, BlockBatch)>,
 }
@@ -69,9 +75,17 @@ impl Generator {
             last_started_index: None,
             runs: BTreeMap::new(),
             started_indexes: BTreeSet::new(),
+            spare_batch: None,
+            scratch: Scratch::new(),
             outbox,
             finished_batches: VecDeque::new(),
         })
+    }
+
+    /// Lets the next [`Self::start_batch`] overwrite `batch`, which saves erasing it and clearing new memory.
+    pub fn recycle_batch(&mut self, batch: BlockBatch) {
+        self.spare_batch =
+            Some(batch).filter(|batch| batch.get_block_count() == self.batch_block_count);
     }
 
     /// Starts the batch `index`. Every seat must start it.
@@ -92,9 +106,13 @@ impl Generator {
         self.started_indexes.insert(index);
         self.runs
             .retain(|other, _| *other > index || self.started_indexes.contains(other));
-        self.runs
+        let run = self
+            .runs
             .entry(index)
-            .or_insert_with(|| BatchRun::new(index, self.batch_block_count));
+            .or_insert_with(|| BatchRun::new(index));
+        run.batch = Some(
+            (self.spare_batch.take()).unwrap_or_else(|| BlockBatch::new(self.batch_block_count)),
+        );
         self.advance_batch(index)
     }
 
@@ -165,8 +183,7 @@ impl Generator {
             if self.runs.len() - self.started_indexes.len() >= MAX_BATCHES_IN_FLIGHT {
                 return Err(GeneratorError::TooManyBatches);
             }
-            self.runs
-                .insert(index, BatchRun::new(index, self.batch_block_count));
+            self.runs.insert(index, BatchRun::new(index));
         }
         if let Some(run) = self.runs.get_mut(&index) {
             run.receive(level, seat, payload);
@@ -180,7 +197,7 @@ impl Generator {
             return Ok(());
         };
         if let Some(result) = run
-            .compute_levels(&mut self.seat, &mut self.outbox)
+            .compute_levels(&mut self.seat, &mut self.scratch, &mut self.outbox)
             .transpose()
         {
             self.runs.remove(&index);

@@ -42,7 +42,7 @@ pub(crate) const MASK: usize = TOP_BIT + 1;
 pub(crate) const SIGN: usize = MASK + 1;
 /// The column of the first score's `a`. The others follow it.
 pub(crate) const SCORE_MASKS: usize = SIGN + 1;
-/// The number of columns of a finished block.
+/// The number of columns that an evaluation reads.
 pub(crate) const STORED_COLUMN_COUNT: usize = get_factor_column(FACTOR_COUNT);
 
 /// Returns the number of products of `b` in a factor of `score_count` scores, including `b` itself.
@@ -90,7 +90,7 @@ pub(super) fn get_bit_columns() -> impl DoubleEndedIterator<Item = usize> {
 }
 
 /// Returns the columns that start as random sharings.
-pub(super) fn get_random_columns() -> impl Iterator<Item = usize> {
+fn get_random_columns() -> impl Iterator<Item = usize> {
     get_bit_columns()
         .chain(SIGN..SCORE_MASKS + SCORE_COUNT)
         .chain((0..FACTOR_COUNT).map(get_factor_column))
@@ -108,6 +108,8 @@ pub(super) struct Gate {
 /// Gates that run in one exchange with the king.
 #[derive(Debug, Default)]
 pub(super) struct Level {
+    /// The columns that become random sharings before the gates.
+    pub random_columns: Vec<usize>,
     /// The king learns each product `v`, and `target` is multiplied by `v^(2^exponent_bit_count - 1)`.
     pub openings: Vec<Gate>,
     pub exponent_bit_count: u32,
@@ -133,6 +135,8 @@ fn build_levels() -> [Level; super::LEVEL_COUNT] {
         target,
     };
     let mut levels: [Level; super::LEVEL_COUNT] = Default::default();
+
+    levels[0].random_columns = get_random_columns().collect();
 
     // A random value times the inverse square root of its square is a random sign.
     levels[0].openings = get_bit_columns()

@@ -6,11 +6,13 @@ use std::collections::HashSet;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::BlockBatch;
 use super::gates::Seat;
 use super::keys::{ALL_SEATS, EpochKeys, Label, SeatSet, SharedRandomness};
 use super::message::{Header, parse_message};
 use super::ring::{Rings, SEEDED_SEAT_COUNT};
 use super::run::{BatchRun, Outbox};
+use super::tile::Scratch;
 use crate::field::{Fp, Word};
 use crate::shamir::{Polynomial, get_member_point};
 use crate::testing::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
@@ -233,15 +235,17 @@ impl SharedRandomness for RecordingRandomness {
 
 #[test]
 fn no_seat_reads_a_pseudorandom_word_twice() {
-    let word_counts = count_words_read(Rings::new([false; 5]).unwrap());
+    let word_counts = count_words_read(Rings::new([false; 5]).unwrap(), 5);
     assert!(word_counts.iter().all(|&count| count > 8 * 5 * 1000));
     let totals =
-        Vec::<usize>::from_iter(list_rings().map(|rings| count_words_read(rings).iter().sum()));
+        Vec::<usize>::from_iter(list_rings().map(|rings| count_words_read(rings, 5).iter().sum()));
     assert_eq!(totals, [word_counts.iter().sum::<usize>(); 16]);
+    // Two tiles.
+    count_words_read(Rings::new([false; 5]).unwrap(), 177);
 }
 
 /// Returns how many pseudorandom words each seat reads in eight batches. Panics if it reads one twice.
-fn count_words_read(rings: Rings) -> [usize; 5] {
+fn count_words_read(rings: Rings, block_count: usize) -> [usize; 5] {
     let (mut rng, mut dealt_keys) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
     let mut seats: [_; 5] = array::from_fn(|seat| {
         let mut keys = EpochKeys::deal(seat, &mut rng, |recipient, keys| {
@@ -257,18 +261,25 @@ fn count_words_read(rings: Rings) -> [usize; 5] {
             seat,
             array::from_fn(get_member_point),
             rings,
-            5,
+            block_count,
             RecordingRandomness(keys, HashSet::new()),
         )
         .unwrap()
     });
     for batch_index in (0..6).chain([1 << 32, 1 << 63]) {
-        let mut runs = [(); 5].map(|()| Some(BatchRun::new(batch_index, 5)));
+        let mut runs = [(); 5].map(|()| {
+            let mut run = BatchRun::new(batch_index);
+            run.batch = Some(BlockBatch::new(block_count));
+            Some(run)
+        });
         while runs.iter().any(Option::is_some) {
             for (sender, seat) in seats.iter_mut().enumerate() {
                 let mut outbox = Outbox::new();
-                runs[sender]
-                    .take_if(|run| run.compute_levels(seat, &mut outbox).unwrap().is_some());
+                runs[sender].take_if(|run| {
+                    run.compute_levels(seat, &mut Scratch::new(), &mut outbox)
+                        .unwrap()
+                        .is_some()
+                });
                 for (recipient, message) in outbox {
                     let (Header::Level { level, .. }, payload) =
                         parse_message(sender, &message).unwrap()

@@ -5,18 +5,21 @@ use std::sync::Arc;
 
 use super::layout::*;
 use super::{BlockBatch, GeneratorError};
-use crate::field::Fp;
+use crate::field::{Fp, raise_to_mersenne_power};
 use crate::shamir::Polynomial;
 use crate::simd::LEVEL;
 use crate::testing::{
-    LocalCommittee, append_proven_values, finish_evaluation, list_levels, start_evaluators,
+    LocalCommittee, append_proven_values, finish_evaluation, list_levels, run_at_each_level,
+    start_evaluators,
 };
 use crate::{Outcome, circuit::CircuitBuilder};
 
 /// Reconstructs every column of `block`, and asserts that all five shares lie on one polynomial.
 fn open_block(batches: &[Arc<BlockBatch>; 5], block: usize) -> Vec<Fp> {
     let open_column = |column: usize| {
-        let shares = batches.each_ref().map(|batch| batch.columns[column][block]);
+        let shares = batches
+            .each_ref()
+            .map(|batch| batch.get_share(block, column));
         let polynomial =
             Polynomial::interpolate([0, 1, 2].map(|member| (member, shares[member]))).unwrap();
         assert_eq!(
@@ -162,4 +165,66 @@ fn every_instruction_set_gives_the_same_transcript() {
             .len(),
         1
     );
+}
+
+/// Returns the messages and the shares of one batch under each king.
+fn record_batches(points: [u64; 5], reuses_memory: bool) -> (Vec<bytes::Bytes>, Vec<Fp>) {
+    const BLOCK_COUNT: usize = 2 * 176 + 3;
+    let mut generators =
+        LocalCommittee::with_points(1, points.map(Fp::new), BLOCK_COUNT).generators;
+    let (mut messages, mut shares) = (Vec::new(), Vec::new());
+    for index in 0..5 {
+        (generators.iter_mut()).for_each(|generator| generator.start_batch(index).unwrap());
+        while let Some((sender, (recipient, message))) =
+            (0..5).find_map(|seat| Some((seat, generators[seat].poll_message()?)))
+        {
+            messages.push(message.clone());
+            generators[recipient]
+                .handle_message(sender, message)
+                .unwrap();
+        }
+        for generator in &mut generators {
+            let (_, mut batch) = generator.poll_batch().unwrap();
+            batch.list_tiles().for_each(|tile| shares.extend(&*tile));
+            if reuses_memory {
+                generator.recycle_batch(batch);
+            }
+        }
+    }
+    (messages, shares)
+}
+
+/// The rank tests run on the portable gates. The last committee's weights do not suit the fused ones.
+#[test]
+fn every_instruction_set_and_reused_memory_give_the_same_messages_and_shares() {
+    for points in [
+        [1, 2, 3, 4, 5],
+        [1, 65_541, 3, 4, 6],
+        [1, 2, (1 << 20) - 1, 4, 5],
+        [1 << 50, 2, 3, 4, 5],
+    ] {
+        let mut results = run_at_each_level(|| record_batches(points, false));
+        results.push(record_batches(points, true));
+        assert!(
+            results.iter().all(|result| *result == results[0]),
+            "points {points:?}"
+        );
+    }
+}
+
+#[test]
+fn every_instruction_set_raises_extreme_elements_to_their_powers() {
+    let bases = Vec::from_iter(
+        (0..61)
+            .flat_map(|bit| [1 << bit, (1 << bit) - 1])
+            .flat_map(|value| [Fp::new(value), -Fp::new(value)]),
+    );
+    for bit_count in [1, 2, 59, 60] {
+        let expected = Vec::from_iter(bases.iter().map(|base| base.pow((1 << bit_count) - 1)));
+        run_at_each_level(|| {
+            let mut powers = bases.clone();
+            raise_to_mersenne_power(&mut powers, bit_count);
+            assert_eq!(powers, expected, "bit_count {bit_count}");
+        });
+    }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use rand::RngCore;
 
 use super::rank::share_hidden_one;
-use crate::SecretBuffer;
 use crate::field::Fp;
 use crate::preprocessing::BlockBatch;
 use crate::preprocessing::layout::{
@@ -36,7 +35,7 @@ pub fn list_block_masks(
     let mut masks = Vec::new();
     for block in 0..block_count {
         let get_secret = |column: usize| {
-            let shares = [0, 1, 2].map(|member| (member, batches[member].columns[column][block]));
+            let shares = [0, 1, 2].map(|member| (member, batches[member].get_share(block, column)));
             Polynomial::interpolate(shares)
                 .expect("distinct members")
                 .get_secret()
@@ -91,14 +90,15 @@ pub fn change_blocks(
 ) -> [Arc<BlockBatch>; MEMBER_COUNT] {
     let hidden_one = share_hidden_one(array::from_fn(get_member_point), pair.map(get_member_point));
     array::from_fn(|member| {
-        let mut columns = Vec::from_iter(batches[member].columns.iter().map(|column| {
-            let mut copy = SecretBuffer::new(block_count);
-            copy.copy_from_slice(&column[..block_count]);
-            copy
-        }));
-        for &(block, column, increment) in change {
-            columns[column][block] += increment * hidden_one[member];
+        let mut batch = BlockBatch::new(block_count);
+        for (block, column) in (0..block_count)
+            .flat_map(|block| (0..STORED_COLUMN_COUNT).map(move |column| (block, column)))
+        {
+            *batch.get_share_mut(block, column) = batches[member].get_share(block, column);
         }
-        Arc::new(BlockBatch { columns })
+        for &(block, column, increment) in change {
+            *batch.get_share_mut(block, column) += increment * hidden_one[member];
+        }
+        Arc::new(batch)
     })
 }
