@@ -57,4 +57,5 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 ## Tests
 
 `crates/holds/tests/holds/model.rs` runs the production agents and tables in virtual time: one to three agents, shards that are added and retired, crashes during writes, lost and full disks, partitions and delayed messages.
-It checks every admitted vote against every claim. `crates/bulwark/tests/cluster/holds.rs` has the life cycle, races and outages on real processes.
+It checks every admitted vote against every claim, and catches four of the five planted bugs in `tests/mutations/hold-*.patch` within 42 seeds. It misses the use of an added shard
+without a witness, which needs two cut links at once and has its own test. `crates/bulwark/tests/cluster/holds.rs` has the life cycle, races and outages on real processes.

@@ -229,3 +229,21 @@ fn holds_move_with_the_only_shard_to_one_that_no_agent_has_used() {
         }
     })
 }
+
+#[test]
+fn agent_that_has_not_heard_of_its_fence_gets_no_vote_in_an_added_shard() {
+    run_world(0, 2, 1, async |world| {
+        let [first, second] = [0, 1].map(|index| world.get_process(index));
+        let links = [
+            (Node::Agent(0), Node::Agent(1)),
+            (Node::Agent(1), Node::Shard(0)),
+        ];
+        world.cut_links.borrow_mut().extend(links);
+        first.run_check(build_request("h-1", 700), Approved).await;
+        world.shards.borrow_mut().push(TestShard::default());
+        assert_eq!(second.count_cents(1).await, None);
+        world.cut_links.borrow_mut().clear();
+        sleep_ms(5000).await;
+        assert_eq!(second.count_cents(1).await, Some(700));
+    })
+}
