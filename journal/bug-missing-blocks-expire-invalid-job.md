@@ -22,3 +22,9 @@ its blocks, the row gets an ordinary plan. Before, the signers refused then too.
 `crates/worker/tests/inputs.rs`.
 
 **Cost.** While two other members are down or lack the blocks, one member's claim fails a job, as its wrong shares already can.
+
+## The same, just after a member's death
+
+One of the first 1,500 seeds on batches still expired such a job. The coordinator suspects a dead member after about 200 ms, but the others hear it only every 250 ms, and so suspect it later.
+They refused the second rejection, which is final. A signer now refuses only while no live member's heartbeat is overdue.
+`signers_wait_for_their_own_suspicion_of_a_member_that_has_just_died` tests it.

@@ -185,6 +185,33 @@ fn wrong_mac_is_invalid_if_one_member_is_down_and_another_lacks_the_blocks() {
     }
 }
 
+/// The coordinator suspects a dead member some hundred milliseconds before the other members do.
+#[test]
+fn signers_wait_for_their_own_suspicion_of_a_member_that_has_just_died() {
+    for delay_ms in (0..250).step_by(50) {
+        let mut world = World::start(14, 1);
+        world.kill_worker(world.get_follower(3));
+        world.run_for(to_duration(20));
+        world.boot_worker(world.get_follower(3));
+        world.run_for(to_duration(500 + delay_ms));
+        world.kill_worker(world.get_follower(4));
+        let mut batch = world.build_batch(1);
+        alter_mac(&mut batch, 0, world.get_follower(1).member);
+        let job_id = batch.lease.header.rows[0].job_id;
+        world.submit_batch(batch);
+        world.run_for(to_duration(1200));
+        assert_eq!(
+            world.ledger.list_release_reasons(),
+            [],
+            "delay_ms is {delay_ms}"
+        );
+        assert_eq!(
+            world.get_outcome(job_id),
+            Outcome::Failed(FailureReason::InputInvalid)
+        );
+    }
+}
+
 #[test]
 fn member_that_returns_during_a_rejection_evaluates_the_row() {
     let mut world = World::start(14, 1);

@@ -343,11 +343,16 @@ impl Session {
             ) && (!lacks_blocks || self.rejected_rows.contains(row_index))
         }));
         let lost_rows = self.fetch_inputs(environment, waiting_rows);
+        // The coordinator suspects a dead member sooner than this one, which hears it less often.
+        let (liveness, context) = (environment.liveness, &*environment.context);
+        let has_overdue_member = (liveness.get_live_members().iter())
+            .any(|member| !liveness.get_overdue_time(context, member).is_zero());
         let mut abstentions = BTreeMap::<Abstention, RowSet>::new();
         for row_index in (rows - (waiting_rows - lost_rows)).iter() {
             let reason = match self.evaluation.get_row_state(row_index) {
                 // An abstention is final, and the first rejection can overtake a finding or a suspicion.
                 _ if self.twice_rejected_rows.contains(row_index)
+                    && !has_overdue_member
                     && !self.can_reject(environment, row_index) =>
                 {
                     Abstention::CannotSign
