@@ -115,10 +115,16 @@ impl BatchNetwork for ReplicaEnvironment {
         request: [Bytes; 2],
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        limit_call(
+        let (world, call) = (
+            self.0.clone(),
             self.0.call_agent(self.1, agent, request.concat().into()),
-            timeout,
-        )
+        );
+        let call = async move {
+            let response = call.await?;
+            world.wait_for_copies(&response).await;
+            Some(response)
+        };
+        limit_call(Box::pin(call), timeout)
     }
 
     fn send_to_worker(&self, worker: WorkerId, message: Bytes) {
