@@ -62,3 +62,17 @@ independent pairs of field elements do with probability 2^-52.
 ## Full runs
 
 Seeds 0 to 9,999 passed on e99bcfb, in the release profile, 25 on each of 400 machines. Seeds 0 to 3,999 had passed on 9ea71d2.
+
+## Planted bugs for the traps of batches
+
+| Trap | Patches in `tests/mutations` |
+|---|---|
+| One range of triples meets two sets of inputs | `rebind-blocks`, `lease-id-without-digest`, `count-both-agents-votes`, `shared-row-blocks` |
+| A range starts without a reservation, or a new leader leases it again | `start-unreserved-blocks`, `lease-former-reservation` |
+| A validity is opened before the commit | `gate-only-verdict`, `open-before-commit`, `announce-uncommitted-lease` |
+| One unusable row fails its batch, or passes | `unusable-row-fails-batch`, `ignore-position-flag` |
+| A refused row counts as zero | `refused-row-as-zero`, `lease-refused-row` |
+| Seeds repeat, or an input serves another batch | `constant-input-nonce`, `unbound-batch-id` |
+| Collecting again gives a free verdict, or reuses a mask | `repeat-opened-attempt`, `reused-attempt`, `free-second-attempt`, `constant-verdict-nonce` |
+| The leader invents or changes a row | `unchecked-row-borrower`, `unbound-row-policy`, `unchecked-batch-mac`, `unchecked-application-commitment` |
+| A refusal without a linearizable read, or a refund while the lease can commit | `refuse-without-read`, `refund-before-commit` |

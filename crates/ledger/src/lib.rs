@@ -35,7 +35,3 @@ pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};
 pub use service::{ClusterView, Ledger, LedgerOptions};
 pub use state::command;
-
-/// Selects the prototype that leases a stalled row again from copies of its inputs.
-pub static COPIES_INPUTS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("BULWARK_COPY_INPUTS").is_some());

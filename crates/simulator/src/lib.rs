@@ -7,7 +7,6 @@
 
 mod agents;
 mod cluster_scenario;
-mod copy_scenario;
 mod corruption;
 mod durability_scenario;
 mod failover_scenario;
@@ -21,7 +20,6 @@ mod summary;
 mod world;
 
 pub use cluster_scenario::{Changes, run_cluster_seed};
-pub use copy_scenario::run_copy_seed;
 pub use corruption::{build_sample_check, fuzz_seed};
 pub use durability_scenario::run_durability_seed;
 pub use failover_scenario::{FailoverReport, run_failover_seed};

@@ -41,9 +41,6 @@ struct Arguments {
     /// Check that a paused leader, coordinator or member wastes at most 2% of the triples.
     #[arg(long, group = "scenario")]
     pauses: bool,
-    /// Print the fate of each job under the faults that lose a group's inputs.
-    #[arg(long, group = "scenario")]
-    copies: bool,
     /// Check P8 with slow links and slow members, instead of the promises under faults.
     #[arg(long, group = "scenario")]
     slow: bool,
@@ -79,7 +76,6 @@ fn run_scenario(arguments: Arguments, seed: u64) -> Summary {
             durability: true, ..
         } => run_durability_seed(seed),
         Arguments { pauses: true, .. } => run_pause_seed(seed),
-        Arguments { copies: true, .. } => bulwark_simulator::run_copy_seed(seed),
         Arguments { slow: true, .. } => run_slow_seed(seed, SlowConditions::select(seed)),
         Arguments { overload: true, .. } => {
             run_overload_seed(seed, OverloadConditions::select(seed))

@@ -1,7 +1,6 @@
 //! The state of one simulation, and its parts.
 
 pub mod agent_hosts;
-pub mod input_copies;
 pub mod job_checker;
 pub mod lease_checker;
 pub mod ledger_client;
@@ -72,9 +71,6 @@ pub struct World {
     pub replicas: Vec<Mutex<ReplicaHost>>,
     pub workers: Vec<WorkerHost>,
     pub agents: Vec<AgentHost>,
-    /// Each copied input, with the replicas that have it on disk.
-    pub input_copies:
-        Mutex<BTreeMap<bulwark_types::ids::Digest, (bulwark_types::batch::BatchInput, Vec<u8>)>>,
     pub books: Mutex<Books>,
     /// When the banks stop using a seed table that its group no longer reports.
     pub table_id_expiries: Mutex<BTreeMap<GroupId, Timestamp>>,
@@ -130,7 +126,6 @@ impl World {
         let disks = Vec::from_iter((0..REPLICA_COUNT).map(|_| SimulatedDisk::new(random.clone())));
         Self {
             agents: create_agent_hosts(&cluster),
-            input_copies: Mutex::default(),
             books: Mutex::default(),
             leases: LeaseChecker::new(disks.clone()).into(),
             scheduler: Arc::default(),

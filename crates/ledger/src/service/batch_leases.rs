@@ -36,11 +36,6 @@ impl Ledger {
         request: LeaseRequest,
     ) -> Result<LeaseProposal, RequestError> {
         let (term, settings) = (request.header.id.term, self.get_settings());
-        let term = if *crate::COPIES_INPUTS {
-            self.status.borrow().term
-        } else {
-            term
-        };
         let settings = LeaseSettings {
             now: self.get_leader_time()?,
             fee_cents: settings.fee_cents,
@@ -58,7 +53,6 @@ impl Ledger {
         }
         let assignment = {
             let state = &self.shared.core.lock().state;
-            assigner.enter_term(state, term);
             assigner.assign_leases(state, request, settings)
         };
         let proposals = Vec::from_iter(assignment.proposals.into_iter().map(|assigned| {

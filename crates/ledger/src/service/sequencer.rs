@@ -3,7 +3,6 @@
 //! Invariant: a key has at most one pending row, and its request is refused only while no lease of that row is proposed.
 
 mod checks;
-mod copies;
 mod leases;
 mod saved_jobs;
 mod view;
@@ -328,9 +327,6 @@ impl<'a> Leadership<'a> {
         self.follow_record();
         if has_state_changed {
             self.follow_collectable_jobs();
-            if *crate::COPIES_INPUTS {
-                self.lease_copied_inputs()?;
-            }
         }
         if self.jobs.is_empty() {
             return Ok(());

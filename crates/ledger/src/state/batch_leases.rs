@@ -63,20 +63,6 @@ impl LedgerState {
         .then_some((job, batch))
     }
 
-    /// Returns the newest lease of the collectable job `key`, and the index of its row.
-    pub fn find_stalled_row(
-        &self,
-        key: JobKey,
-    ) -> Option<(Arc<bulwark_types::batch::BatchLease>, usize)> {
-        let grant = self.find_collectable_job(key)?.1.grant;
-        Some((
-            self.find_leased_rows(grant.group, grant.token)?
-                .lease
-                .clone(),
-            grant.row_index.into(),
-        ))
-    }
-
     /// Iterates over the saved jobs that need another lease, and can get one now.
     pub fn list_collectable_jobs(&self) -> impl Iterator<Item = JobKey> {
         (self.groups.values())

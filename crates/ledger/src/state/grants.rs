@@ -80,11 +80,7 @@ impl LedgerState {
             }
             None => {
                 let (job, _) = (self.find_collectable_job(JobKey::from(&header)))
-                    .filter(|(_, batch)| {
-                        let rows = self.find_leased_rows(batch.grant.group, batch.grant.token);
-                        batch.permits_attempt(attempt)
-                            || rows.is_some_and(|rows| rows.lease.header == lease.header)
-                    })
+                    .filter(|(_, batch)| batch.permits_attempt(attempt))
                     .ok_or(RowRefusal::NotCollectable)?;
                 if !is_same_job(&job.job.header, &header) {
                     return Err(RowRefusal::Malformed);

@@ -233,7 +233,7 @@ impl LeaseAssigner {
         mut request: LeaseRequest,
         settings: LeaseSettings,
     ) -> Assignment {
-        let term = request.header.id.term.max(self.term.unwrap_or(0));
+        let term = request.header.id.term;
         self.enter_term(state, term);
         let list_rows = |request: &LeaseRequest| -> RowSet {
             request.rows.iter().map(|row| row.row_index).collect()

@@ -324,12 +324,6 @@ impl Host for Process {
     }
 
     fn send_to_worker(&self, worker: WorkerId, message: Bytes) {
-        if *bulwark_ledger::COPIES_INPUTS
-            && let Ok(bulwark_messages::batch_api::MemberMessage::Input { input, .. }) =
-                wire::decode(&message)
-        {
-            self.get_world().copy_input(self.client.process, input);
-        }
         (self.get_world()).send_member_message(
             self.client.process,
             self.client.node,

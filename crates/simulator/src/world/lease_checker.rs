@@ -129,7 +129,7 @@ impl LeaseChecker {
         for (other_digest, _) in self.job_rows[&job_id].iter().filter(|&&other| other != row) {
             let (id, other_id) = (lease.header.id, self.leases[other_digest].lease.header.id);
             assert!(
-                other_id.recovery_id != id.recovery_id || other_id <= id,
+                other_id.recovery_id != id.recovery_id || other_id < id,
                 "fencing: job {job_id} was not completed under its newest lease"
             );
         }
@@ -150,11 +150,6 @@ impl LeaseChecker {
         ranges.insert(blocks.start, blocks.end);
         for (row_index, application) in lease.rows.iter().zip(&lease.applications) {
             let violation = "P10: two rows have one verdict mask";
-            // A lease of copies repeats the inputs of its predecessor.
-            self.verdict_nonces.retain(|nonce, (other, _)| {
-                *nonce != application.verdict_nonce.0
-                    || self.leases[other].lease.header != lease.header
-            });
             record_unique(
                 &mut self.verdict_nonces,
                 application.verdict_nonce.0,
@@ -331,7 +326,6 @@ impl LeaseChecker {
     /// One share counts as a verdict, since two colluding members could complete it.
     fn record_verdict(&mut self, digest: Digest, row_index: usize) {
         let header = &self.leases[&digest].lease.header;
-        let digest = header.compute_digest();
         let (job_id, attempt) = (
             header.rows[row_index].job_id,
             header.rows[row_index].attempt,

@@ -37,8 +37,6 @@ pub struct Conditions {
     pub message_count: u64,
     /// The messages that do not count for `MAX_MESSAGE_COUNT`.
     earlier_message_count: u64,
-    /// The bytes that were sent to replicas.
-    pub replica_byte_count: u64,
     pub corrupted_count: u64,
 }
 
@@ -80,7 +78,6 @@ impl World {
         let fault = self.get_link_fault(from, to);
         let mut conditions = self.conditions.lock();
         conditions.message_count += 1;
-        conditions.replica_byte_count += u64::from(to < 5) * message.len() as u64;
         assert!(
             conditions.message_count - conditions.earlier_message_count < MAX_MESSAGE_COUNT,
             "liveness: message storm from process {from} to process {to}"

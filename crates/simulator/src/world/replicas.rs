@@ -115,16 +115,10 @@ impl BatchNetwork for ReplicaEnvironment {
         request: [Bytes; 2],
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let (world, call) = (
-            self.0.clone(),
+        limit_call(
             self.0.call_agent(self.1, agent, request.concat().into()),
-        );
-        let call = async move {
-            let response = call.await?;
-            world.wait_for_copies(&response).await;
-            Some(response)
-        };
-        limit_call(Box::pin(call), timeout)
+            timeout,
+        )
     }
 
     fn send_to_worker(&self, worker: WorkerId, message: Bytes) {

@@ -385,10 +385,6 @@ impl World {
 }
 
 async fn fetch_input(client: LedgerClient, agent: AgentId, digest: Digest) {
-    if let Some(input) = client.world.fetch_copy(client.process, digest).await {
-        return (client.world.get_worker(client.process))
-            .push_input(0, Input::Fetched(digest, Some(input)));
-    }
     let response = client.request(
         LedgerRequest::FetchInput { agent, digest },
         LEDGER_TIMEOUT_MS,
