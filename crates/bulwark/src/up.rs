@@ -8,7 +8,10 @@ use std::{
 use anyhow::ensure;
 use bulwark_deploy::{
     AUTHORITY_DIRECTORY, Authority, ClusterOptions, DeployError, LocalCluster, MANIFEST_FILE, Plan,
+    files,
 };
+use bulwark_node::ConfigFile;
+use bulwark_types::policy::{Policy, PolicySet};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -45,17 +48,42 @@ pub struct UpArguments {
     /// Applies this file's [settings] as a deployment does [default: any ID and any contributors].
     #[arg(long, value_name = "PLAN.toml")]
     settings: Option<PathBuf>,
+    /// Gives every process this further policy. Can be repeated.
+    #[arg(long, value_name = "POLICY.json")]
+    approve_policy: Vec<PathBuf>,
 }
 
 pub async fn run_cluster(arguments: UpArguments) -> anyhow::Result<()> {
     let termination = runtime::listen_for_termination()?;
+    let policies = (arguments
+        .approve_policy
+        .iter()
+        .map(|path| Policy::load(path)))
+    .collect::<Result<Vec<_>, _>>()?;
     let cluster = open_cluster(&arguments).await?;
+    policies
+        .iter()
+        .try_for_each(|policy| approve_policy(&cluster, policy))?;
     let result = tokio::select! {
         result = supervise_cluster(&cluster) => result,
         () = termination => Ok(()),
     };
     cluster.stop().await;
     result
+}
+
+/// Writes `policy` to the directory of each process, unless it contradicts a file there.
+fn approve_policy(cluster: &LocalCluster, policy: &Policy) -> anyhow::Result<()> {
+    for process in cluster.get_manifest().processes {
+        let config_file = cluster
+            .get_process_directory(process.name)
+            .get_config_file();
+        let directory = ConfigFile::load(&config_file)?.config.policy_directory;
+        PolicySet::load(&directory)?.insert(policy.clone())?;
+        let path = directory.join(format!("{}-v{}.json", policy.name, policy.version));
+        files::write_json(&path, &policy.build_file(), files::Access::Public)?;
+    }
+    Ok(())
 }
 
 async fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {

@@ -419,3 +419,16 @@ fn issued_keys_avoid_a_shard_without_a_group() {
         [0, 1, 2, 3, 4].map(|index| format!("worker:1:{index}")),
     );
 }
+
+#[test]
+fn joint_checks_refinances_and_races_get_right_verdicts_across_a_killed_agent_and_leader() {
+    let faults = [
+        build_fault(1500, "kill", "bank:bank-01", 1500),
+        build_fault(4000, "kill", LEADER, 1000),
+    ];
+    let options = "--banks 6 --agents-per-bank 2 --rate 20 --duration 8 --timeout-ms 5000 --consortium-wide \
+        --joint-percent 40 --refinance-percent 40 --hold-percent 40 --race-rate 5";
+    let report = run_bench_on_two_groups(&faults, options);
+    let approved_count = get_count(&report, "approved_count");
+    assert!((1..get_count(&report, "on_time_count")).contains(&approved_count));
+}

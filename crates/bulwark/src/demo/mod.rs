@@ -2,6 +2,7 @@
 
 mod loan_desk;
 mod samples;
+mod stacking;
 
 use std::time::Instant;
 
@@ -87,6 +88,8 @@ async fn run_samples(cluster: &LocalCluster, callbacks: CallbackServer) -> anyho
     }
     println!("\nAll {} verdicts are right and verified.", SAMPLES.len());
 
+    show_stacking(cluster).await?;
+
     let lender = OUTAGE_SAMPLE.positions[0].bank;
     cluster.kill_process(NodeId::Agent(lender.into()))?;
     println!("\nOne more, after killing the agent of {lender}:");
@@ -99,6 +102,32 @@ async fn run_samples(cluster: &LocalCluster, callbacks: CallbackServer) -> anyho
     );
     println!("   The receipt names {lender} as missing, so its debt does not count as zero.");
     println!("For a cluster of your own, run: bulwark up --directory cluster");
+    Ok(())
+}
+
+async fn show_stacking(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let (manifest, application) = (cluster.get_manifest(), stacking::build_application());
+    println!(
+        "\n{} earns {} a month, and asks {} banks for {} each, at {} a month. No book has these loans yet.",
+        stacking::BORROWER_ID,
+        format_dollars(application.monthly_income_cents),
+        stacking::BANKS.len(),
+        format_dollars(application.requested_amount_cents),
+        format_dollars(application.monthly_payment_cents),
+    );
+    stacking::apply_at_banks(&manifest, false).await?;
+    println!(
+        "   As quotes, all are approved. As applications, each places a hold that every other check counts:"
+    );
+    for (bank, verdict) in stacking::BANKS
+        .iter()
+        .zip(stacking::apply_at_banks(&manifest, true).await?)
+    {
+        println!("   {bank}  {}", describe_verdict(&verdict));
+    }
+    println!(
+        "   The stacking is caught. No verdict shows which bank approved, or that the debt is a hold."
+    );
     Ok(())
 }
 

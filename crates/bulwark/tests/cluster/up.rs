@@ -19,7 +19,8 @@ async fn the_demo_verifies_every_verdict() {
     let workspace = Workspace::acquire().await;
     let output = run_successfully(&workspace, "demo").await;
     assert!(
-        output.contains("All 4 verdicts are right and verified"),
+        output.contains("All 4 verdicts are right and verified")
+            && output.contains("bank-02  declined (dti_ok=false"),
         "{output}"
     );
 }
