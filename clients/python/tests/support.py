@@ -19,7 +19,7 @@ from typing import Any, TypeVar
 import httpx
 import tomli_w
 
-from bulwark_client import ApiError, Application, Client, Job, OutcomeUnknownError
+from bulwark_client import Application, Client, Job
 
 PROJECT_DIRECTORY = Path(__file__).parent.parent
 CSV_HEADER = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents\n"
@@ -236,24 +236,3 @@ def start_cluster(
                     bank.stop_agent()
             process.terminate()
             process.communicate()
-
-
-def approve_policy(cluster: Cluster, policy_file: Path) -> None:
-    """Gives every process the policy, and returns once a check under it succeeds."""
-    text = policy_file.read_text()
-    for directory in cluster.manifest_file.parent.glob("**/policies"):
-        replace_file(directory / policy_file.name, text)
-
-    def has_verdict() -> bool:
-        with suppress(ApiError, OutcomeUnknownError):
-            client = cluster.banks[0].client
-            job = client.submit_check(
-                idempotency_key=generate_id(),
-                borrower_id=generate_id(),
-                application=APPLICATION,
-                policy=json.loads(text)["name"],
-            )
-            return client.wait_for_job(job.job_id).state == "succeeded"
-        return False
-
-    wait_until(has_verdict, f"{policy_file.name} is approved")

@@ -1,10 +1,10 @@
-"""Refinances, joint applications and the grid, on a cluster whose books have those loans."""
+"""Refinances, joint checks, holds and the grid, on a cluster whose books have those loans."""
 
 import json
 import os
 import subprocess
 from collections.abc import Iterator
-from dataclasses import replace
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any
 
@@ -16,12 +16,20 @@ from support import (
     Bank,
     Cluster,
     WebhookReceiver,
-    approve_policy,
     generate_id,
     start_cluster,
 )
 
-from bulwark_client import ApiError, Application, Job, PolicyId, Verdict, verify_job
+from bulwark_client import (
+    ApiError,
+    Application,
+    HoldRequest,
+    InvalidArgumentError,
+    Job,
+    PolicyId,
+    Verdict,
+    verify_job,
+)
 
 QUERY_COUNT = 4
 WINDOW_SECONDS = 30 * 24 * 3600
@@ -56,17 +64,17 @@ def cluster(
     for bank_id, rows in BOOKS.items():
         (positions / f"{bank_id}.csv").write_text(f"loan_id,{CSV_HEADER}" + "\n".join(rows) + "\n")
     port = shared_receiver.server_port
-    options: dict[str, Any] = {"shards": 1, "query-budget": QUERY_COUNT}
+    options: dict[str, Any] = {
+        "shards": 1,
+        "query-budget": QUERY_COUNT,
+        "approve-policy": MORTGAGE_POLICY_FILE,
+    }
     with start_cluster(directory / "cluster", positions, port, **options) as cluster:
-        approve_policy(cluster, MORTGAGE_POLICY_FILE)
         yield cluster
 
 
 def run_request(bank: Bank, **request: Any) -> Job:
-    job = bank.client.submit_check(
-        idempotency_key=generate_id(), timeout_ms=JOB_TIMEOUT_MS, **request
-    )
-    return bank.client.wait_for_job(job.job_id)
+    return bank.client.submit_check(timeout_ms=JOB_TIMEOUT_MS, wait=True, **request)
 
 
 def fetch_document(bank: Bank, job: Job) -> Json:
@@ -255,3 +263,36 @@ def test_exhausted_budget_says_when_to_retry(bank: Bank, policy: str, count: int
     delay_seconds = int(response.headers["Retry-After"])
     assert response.json()["retry_after_ms"] == 1000 * delay_seconds
     assert delay_seconds == pytest.approx(WINDOW_SECONDS / count, abs=600)
+
+
+def test_joint_hold_counts_for_each_applicant_until_it_is_deleted(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    lender, rival = cluster.banks[3:5]
+    first_id, second_id = generate_id(), generate_id()
+    hold = HoldRequest(id="loan/8841 ü?#%", ttl_seconds=3600)
+    request: Json = {"borrower_id": first_id, "co_borrower_ids": [second_id]}
+    job = run_request(lender, application=REFINANCE, hold=hold, **request)
+    assert job.verdict == APPROVED and job.policy is not None
+    assert run_request(rival, borrower_id=second_id, application=NEW_MORTGAGE).verdict != APPROVED
+    [listed] = lender.client.list_holds()
+    assert listed == lender.client.find_hold(hold.id)
+    assert (listed.state, listed.borrower_ids) == ("approved", (first_id, second_id))
+    assert (listed.balance_cents, listed.job_ids) == (32_000_000, (job.job_id,))
+    assert first_id not in repr(listed)
+
+    auditor = Auditor(tmp_path, lender.client.get_jwks(), lender.client.get_policy_file(job.policy))
+    document, request["application"] = fetch_document(lender, job), REFINANCE.to_document()
+    assert auditor.list_unsigned_members(document, request | {"hold": asdict(hold)})
+    for other in [None, asdict(replace(hold, id="other")), asdict(replace(hold, ttl_seconds=1))]:
+        auditor.assert_refused("hold", document, request | {"hold": other})
+
+    assert lender.client.fund_hold(hold.id, loan_id="M-1").loan_id == "M-1"
+    with pytest.raises(ApiError) as error:
+        lender.client.delete_hold(hold.id)
+    assert error.value.code == "hold_funded"
+    lender.client.delete_hold(hold.id, force=True)
+    assert lender.client.find_hold(hold.id) is None
+    assert run_request(rival, borrower_id=second_id, application=NEW_MORTGAGE).verdict == APPROVED
+    with pytest.raises(InvalidArgumentError):
+        lender.client.delete_hold("..")

@@ -11,15 +11,23 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use zeroize::Zeroizing;
 
-use crate::config::{AgentConfig, SecretString, WEBHOOK_SECRET_PREFIX};
+use crate::config::{AgentConfig, Scope, SecretString, WEBHOOK_SECRET_PREFIX};
 
 const MIN_TOKEN_LENGTH: usize = 16;
+const MAX_NAME_LENGTH: usize = 64;
 
 /// The current secrets, and during a rotation also the previous ones.
 pub struct Credentials(RwLock<Secrets>);
 
+/// Who has sent a request.
+pub struct Caller {
+    pub name: String,
+    pub scopes: Vec<Scope>,
+}
+
 struct Secrets {
-    token_digests: Vec<Digest>,
+    /// By the digest of their tokens.
+    callers: Vec<(Digest, Arc<Caller>)>,
     webhook_keys: Vec<hmac::Key>,
 }
 
@@ -35,6 +43,12 @@ pub fn parse_agent_table(table: &AgentTable) -> anyhow::Result<AgentConfig> {
 pub fn is_valid_token(token: &SecretString) -> bool {
     let token = token.expose();
     !token.is_empty() && token == token.trim() && token.chars().all(|c| matches!(c, ' '..='~'))
+}
+
+/// Returns whether `text` can stand in a log line and a header as it is.
+pub fn is_log_name(text: &str) -> bool {
+    (1..=MAX_NAME_LENGTH).contains(&text.len())
+        && (text.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }
 
 fn hash_token(name: &str, token: &SecretString) -> anyhow::Result<Digest> {
@@ -61,9 +75,44 @@ fn parse_webhook_secret(name: &str, secret: &SecretString) -> anyhow::Result<hma
 
 impl Secrets {
     fn new(config: &AgentConfig) -> anyhow::Result<Self> {
-        let mut token_digests = vec![hash_token("api_token", &config.api_token)?];
+        let mut callers = Vec::new();
+        let mut add_caller = |path: &str, token, name: &str, scopes: &[Scope]| {
+            let digest = hash_token(path, token)?;
+            let (name, scopes) = (name.to_owned(), scopes.to_vec());
+            callers.push((digest, Arc::new(Caller { name, scopes })));
+            anyhow::Ok(())
+        };
+        add_caller("api_token", &config.api_token, "api_token", &Scope::ALL)?;
         if let Some(token) = &config.previous_api_token {
-            token_digests.push(hash_token("previous_api_token", token)?);
+            add_caller(
+                "previous_api_token",
+                token,
+                "previous_api_token",
+                &Scope::ALL,
+            )?;
+        }
+        for (index, entry) in config.tokens.iter().enumerate() {
+            ensure!(
+                is_log_name(&entry.name),
+                "agent.tokens[{index}].name must be 1 to {MAX_NAME_LENGTH} letters, digits, '-', '_' or '.'"
+            );
+            add_caller(
+                &format!("tokens[{index}].token"),
+                &entry.token,
+                &entry.name,
+                &entry.scopes,
+            )?;
+        }
+        for (index, (digest, caller)) in callers
+            .iter()
+            .enumerate()
+            .skip(callers.len() - config.tokens.len())
+        {
+            ensure!(
+                callers[..index].iter().all(|(other, _)| other != digest),
+                "the token of {:?} in agent.tokens equals another token",
+                caller.name
+            );
         }
         let mut webhook_keys = vec![parse_webhook_secret(
             "webhook_secret",
@@ -73,7 +122,7 @@ impl Secrets {
             webhook_keys.push(parse_webhook_secret("previous_webhook_secret", secret)?);
         }
         Ok(Self {
-            token_digests,
+            callers,
             webhook_keys,
         })
     }
@@ -98,10 +147,11 @@ impl Credentials {
         }
     }
 
-    pub fn accepts_token(&self, token: &str) -> bool {
+    pub fn find_caller(&self, token: &str) -> Option<Arc<Caller>> {
         let digest = compute_sha256(token.as_bytes());
-        (self.0.read().token_digests.iter())
-            .any(|expected| verify_slices_are_equal(&digest.0, &expected.0).is_ok())
+        (self.0.read().callers.iter())
+            .find(|(expected, _)| verify_slices_are_equal(&digest.0, &expected.0).is_ok())
+            .map(|(_, caller)| caller.clone())
     }
 
     /// Returns the `webhook-signature` header of Standard Webhooks, with one signature for each secret.

@@ -1,5 +1,6 @@
 //! The HTTP API, and the OpenAPI document that is generated from its handlers.
 
+mod access;
 mod checks;
 mod cluster;
 mod consortium;
@@ -9,17 +10,12 @@ mod holds;
 mod problem;
 mod query_parameters;
 mod server;
+mod slow_checks;
+mod webhook;
 
 use std::sync::Arc;
 
-use axum::{
-    Json, Router,
-    extract::{Request, State},
-    http::{HeaderMap, header},
-    middleware::{self, Next},
-    response::Response,
-    routing::get,
-};
+use axum::{Json, Router, http::Method, middleware, routing::get};
 use utoipa::openapi::{
     self, ContentBuilder, InfoBuilder, OpenApi, Ref, RefOr, ResponseBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
@@ -77,13 +73,33 @@ pub fn build_openapi() -> OpenApi {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     (document.components.get_or_insert_default()).add_security_scheme(SECURITY_SCHEME, scheme);
     document.security = Some(vec![SecurityRequirement::new(SECURITY_SCHEME, [""; 0])]);
-    let items = document.paths.paths.values_mut();
-    for operation in items
-        .flat_map(|item| [&mut item.get, &mut item.post, &mut item.delete])
-        .flatten()
-    {
-        add_problem_responses(operation);
+    for (path, item) in &mut document.paths.paths {
+        let operations = [
+            (Method::GET, &mut item.get),
+            (Method::POST, &mut item.post),
+            (Method::DELETE, &mut item.delete),
+        ];
+        for (method, operation) in operations {
+            let Some(operation) = operation else { continue };
+            // A public route declares its own empty requirement.
+            if let Some(scope) = access::get_required_scope(&method, path)
+                && operation.security.is_none()
+            {
+                operation.security = Some(vec![SecurityRequirement::new(
+                    SECURITY_SCHEME,
+                    [scope.as_str()],
+                )]);
+                let response = ResponseBuilder::new()
+                    .description(format!("The token lacks the scope `{}`.", scope.as_str()));
+                operation
+                    .responses
+                    .responses
+                    .insert("403".into(), response.into());
+            }
+            add_problem_responses(operation);
+        }
     }
+    document.webhooks = Some(webhook::describe_webhooks());
     document
 }
 
@@ -116,27 +132,13 @@ pub fn build_router(agent: Arc<Agent>, credentials: Arc<Credentials>) -> Router 
         .route_layer(parameter_check.clone());
     Router::from(build_private_routes())
         .route_layer(parameter_check)
-        .route_layer(middleware::from_fn_with_state(credentials, authenticate))
+        .route_layer(middleware::from_fn_with_state(
+            credentials,
+            access::authorize_request,
+        ))
         .merge(public_routes)
         .method_not_allowed_fallback(reject_method)
         .fallback(async || Problem::new(ProblemCode::NotFound, "/openapi.json lists the routes"))
+        .layer(middleware::from_fn(access::assign_request_id))
         .with_state(agent)
-}
-
-async fn authenticate(
-    State(credentials): State<Arc<Credentials>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Problem> {
-    if !get_bearer_token(request.headers()).is_some_and(|token| credentials.accepts_token(token)) {
-        let detail = "expected the header Authorization: Bearer <api_token> with this bank's token";
-        return Err(Problem::new(ProblemCode::Unauthorized, detail));
-    }
-    Ok(next.run(request).await)
-}
-
-fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let value = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
-    let (scheme, token) = value.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

@@ -8,7 +8,7 @@ use std::{
 
 use bulwark_messages::{
     agent_api::ContributionFailure,
-    batch_api::CheckSubmission,
+    batch_api::{CheckSubmission, CheckTiming},
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
     ledger_api::{
         Account, BOOK_POLL_WAIT_MS, BankRequest, BankResponse, CallbackClaim, CallbackId,
@@ -331,6 +331,15 @@ impl Ledger {
         };
         let response = self.send_request(request, get_long_poll_timeout(BOOK_POLL_WAIT_MS));
         expect_variant!(response.await?, BookStatus)
+    }
+
+    pub async fn get_check_timing(
+        &self,
+        submission_id: JobId,
+    ) -> Result<Option<CheckTiming>, LedgerError> {
+        let response =
+            self.send_request(BankRequest::GetCheckTiming(submission_id), BUDGET_TIMEOUT);
+        expect_variant!(self.fail_if_down(response).await?, CheckTiming)
     }
 
     pub async fn get_history_bounds(&self) -> Result<HistoryBounds, LedgerError> {

@@ -57,6 +57,19 @@ pub struct CheckSubmission {
     pub claim: Option<Arc<ClaimWrite>>,
 }
 
+/// Where a slow submission has waited at the leader.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckTiming {
+    /// Until its last batch was formed.
+    pub queue_ms: u64,
+    /// From then until its lease was proposed, or it was refused.
+    pub collection_ms: u64,
+    /// The last bank whose input counts.
+    pub last_bank: Option<BankId>,
+    /// From the proposal until its commit.
+    pub commit_ms: u64,
+}
+
 /// A call of a shard's leader to an agent.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum CollectionRequest {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::lease_api::ReleaseReason;
 use crate::{
-    batch_api::CheckSubmission,
+    batch_api::{CheckSubmission, CheckTiming},
     contribution_failure::ContributionFailure,
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse, SubmissionCounts},
     lease_api::{BatchReport, LeaseShares},
@@ -222,6 +222,8 @@ pub enum BankRequest {
     SubmitCheck(Arc<CheckSubmission>),
     /// Writes and reads the bank's table of holds. Answered with `Holds`.
     SyncHolds(Box<HoldSync>),
+    /// Asks where the leader's last slow row of this submission ID waited. Answered with `CheckTiming`, from memory.
+    GetCheckTiming(JobId),
 }
 
 /// Selects terminal jobs of the caller's bank.
@@ -363,6 +365,8 @@ pub enum BankResponse {
     Unavailable(String),
     /// The response to `SyncHolds`.
     Holds(Box<HoldPage>),
+    /// `None` if the row was not slow, or this leader does not remember it.
+    CheckTiming(Option<CheckTiming>),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

@@ -30,11 +30,14 @@ pub const WEBHOOK_SECRET_PREFIX: &str = "whsec_";
 pub struct AgentConfig {
     /// Where the HTTP API listens. Without `tls` it must be a loopback address.
     pub http_address: SocketAddr,
-    /// The bearer token of the HTTP API.
+    /// The bearer token of the HTTP API that has every scope.
     pub api_token: SecretString,
     /// Also accepted, while clients change to `api_token`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_api_token: Option<SecretString>,
+    /// Further bearer tokens, each for one system and with only the scopes that it needs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<TokenConfig>,
     /// The Standard Webhooks signing secret: `whsec_` and 24 to 64 bytes in base64.
     pub webhook_secret: SecretString,
     /// Adds a second signature, while the receiver changes to `webhook_secret`.
@@ -82,6 +85,7 @@ impl AgentConfig {
             webhook_secret: format!("{WEBHOOK_SECRET_PREFIX}{}", BASE64.encode(generate_bytes()))
                 .into(),
             previous_api_token: None,
+            tokens: Vec::new(),
             previous_webhook_secret: None,
             callback_url: None,
             discard_callbacks: false,
@@ -103,6 +107,47 @@ impl AgentConfig {
             (None, false) => WebhookSetting::Absent,
             (None, true) => WebhookSetting::Disabled,
         })
+    }
+}
+
+/// A named bearer token.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenConfig {
+    /// Names the caller in the log. Two tokens can share it during a rotation.
+    pub name: String,
+    /// The secret.
+    pub token: SecretString,
+    /// The routes that it may use.
+    pub scopes: Vec<Scope>,
+}
+
+/// A set of routes of the HTTP API.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Submits checks, and reads and redelivers single jobs.
+    Checks,
+    /// Lists, funds and deletes holds.
+    Holds,
+    /// Lists and exports jobs, and reads fees.
+    History,
+    /// Resolves the digests of the audit log.
+    Audit,
+}
+
+impl Scope {
+    /// Every scope.
+    pub const ALL: [Self; 4] = [Self::Checks, Self::Holds, Self::History, Self::Audit];
+
+    /// Returns the name in `node.toml`.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Checks => "checks",
+            Self::Holds => "holds",
+            Self::History => "history",
+            Self::Audit => "audit",
+        }
     }
 }
 

@@ -62,7 +62,7 @@ pub(crate) struct Batch {
     pub header: BatchHeader,
     pub member_mask: u8,
     pub inputs: Vec<(InputReference, Option<BookClaim>)>,
-    formed_at: Timestamp,
+    pub formed_at: Timestamp,
     entries: Vec<Entry>,
     /// Those that an open row lacks.
     sources: BTreeMap<(BankId, InputKind), Source>,

@@ -13,7 +13,7 @@ use bulwark_admission::{Decision, GroupSupply, RowClass, RowDemand, Scheduler};
 use bulwark_types::{
     batch::{ApplicationFacts, BatchHeader, BatchId, InputKind, InputReference},
     book::BookClaim,
-    ids::{AgentId, GroupId},
+    ids::{AgentId, BankId, GroupId},
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -182,6 +182,24 @@ impl<K: Copy + Ord> Sequencer<K> {
     /// Queues a row again whose lease was refused.
     pub fn repeat_row(&mut self, key: K, now: Timestamp) {
         self.requeue_row(key, None, now);
+    }
+
+    /// Returns when the present batch of a row was formed, and the last bank whose input counts in the row.
+    pub fn describe_batch(&self, key: K) -> Option<(Timestamp, Option<BankId>)> {
+        let Stage::InBatch {
+            sequence,
+            row_index,
+        } = self.rows.get(&key)?.stage
+        else {
+            return None;
+        };
+        let batch = &self.batches.get(&sequence)?.batch;
+        let last_input =
+            (batch.inputs.iter()).rfind(|(input, _)| input.used_rows.contains(row_index));
+        Some((
+            batch.formed_at,
+            last_input.map(|(input, _)| input.agent.bank),
+        ))
     }
 
     /// Removes a row without an action.

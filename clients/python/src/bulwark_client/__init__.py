@@ -9,7 +9,17 @@ from .errors import (
     OutcomeUnknownError,
     VerificationError,
 )
-from .models import Account, Application, FeeTotals, HoldRequest, Job, PolicyId, Statement, Verdict
+from .models import (
+    Account,
+    Application,
+    FeeTotals,
+    Hold,
+    HoldRequest,
+    Job,
+    PolicyId,
+    Statement,
+    Verdict,
+)
 from .verification import VerifiedReceipt, verify_job, verify_webhook
 
 __all__ = [
@@ -19,6 +29,7 @@ __all__ = [
     "BulwarkError",
     "Client",
     "FeeTotals",
+    "Hold",
     "HoldRequest",
     "InvalidArgumentError",
     "Job",

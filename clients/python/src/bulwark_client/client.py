@@ -25,6 +25,7 @@ from .errors import (
 from .models import (
     Account,
     Application,
+    Hold,
     HoldRequest,
     Job,
     PolicyId,
@@ -105,13 +106,15 @@ class Client:
         hold: HoldRequest | None = None,
         priority: Priority | None = None,
         callback: bool | None = None,
+        wait: bool = False,
     ) -> Job:
         """Submits a loan check. The same `idempotency_key` and arguments return the same job.
 
         Without `contributors`, every bank is asked. If one cannot answer, the job names it in
         `missing_contributors` and is not approved. `reference` is the bank's own name for the
         check, which no other bank and no replica can read. `co_borrower_ids` makes the check a
-        joint one, and `hold` makes every other check count the application.
+        joint one, and `hold` makes every other check count the application. With `wait`, the call
+        returns the terminal job, usually in one request.
 
         Without `idempotency_key`, the call uses one from `issue_idempotency_key`. An exception
         has it, and a repeat of the call must pass it.
@@ -141,12 +144,28 @@ class Client:
             wait_ms = timeout_ms
         try:
             document = self._request(
-                "POST", "/v1/checks", json=body, headers=headers, wait_seconds=wait_ms / 1000
+                "POST",
+                "/v1/checks",
+                params={"wait_ms": wait_ms} if wait else None,
+                json=body,
+                headers=headers,
+                wait_seconds=wait_ms / 1000,
             )
         except BulwarkError as error:
             error.idempotency_key = idempotency_key
             raise
-        return Job.from_document(document)
+        job = Job.from_document(document)
+        try:
+            return self.wait_for_job(job.job_id) if wait and not job.is_terminal else job
+        except OutcomeLostError:
+            raise
+        except BulwarkError as error:
+            # An `ApiError` would say that nothing was saved.
+            unknown = OutcomeUnknownError(
+                f"job {job.job_id} is saved, but the wait failed: {error}"
+            )
+            unknown.idempotency_key = idempotency_key
+            raise unknown from error
 
     def issue_idempotency_key(self) -> str:
         """Returns a new key that belongs to a healthy shard. The agent stores nothing."""
@@ -197,6 +216,33 @@ class Client:
     def redeliver_callback(self, job_id: str) -> Job:
         """Asks for a terminal job's callback again."""
         return Job.from_document(self._request("POST", f"{_get_job_path(job_id)}/redeliver"))
+
+    def find_hold(self, hold_id: str) -> Hold | None:
+        """Returns a hold, or `None` if it does not count: it is released, expired or booked."""
+        try:
+            return Hold.from_document(self._request("GET", _get_hold_path(hold_id)))
+        except ApiError as error:
+            if error.code != "hold_not_found":
+                raise
+            return None
+
+    def list_holds(self) -> Iterator[Hold]:
+        """Iterates over the holds that count, by `id`."""
+        after: str | None = ""
+        while after is not None:
+            page = self._request("GET", "/v1/holds", params={"limit": _PAGE_SIZE, "after": after})
+            yield from map(Hold.from_document, page["holds"])
+            after = page["next_after"]
+
+    def fund_hold(self, hold_id: str, *, loan_id: str | None = None) -> Hold:
+        """Makes a hold count until the bank's book has `loan_id`, which defaults to `hold_id`."""
+        body = {} if loan_id is None else {"loan_id": loan_id}
+        path = f"{_get_hold_path(hold_id)}/fund"
+        return Hold.from_document(self._request("POST", path, json=body))
+
+    def delete_hold(self, hold_id: str, *, force: bool = False) -> None:
+        """Releases a hold. A funded one needs `force`."""
+        self._request("DELETE", _get_hold_path(hold_id), params={"force": True} if force else None)
 
     def get_account(self, *, allow_partial: bool = False) -> Account:
         """Returns the bank's fee totals. With `allow_partial`, they omit shards that are down."""
@@ -273,7 +319,7 @@ class Client:
                     may_have_effect = True
                 elif response.is_success:
                     self._agent_index = index
-                    document: dict[str, Any] = response.json()
+                    document: dict[str, Any] = response.json() if response.content else {}
                     return document
                 else:
                     refusal = ApiError(response.status_code, _parse_problem(response))
@@ -330,6 +376,7 @@ class Client:
 def _parse_problem(response: httpx.Response) -> dict[str, Any]:
     is_problem = response.headers.get("Content-Type") == "application/problem+json"
     problem: dict[str, Any] = response.json() if is_problem else {}
+    problem["request_id"] = response.headers.get("Request-Id")
     # A gateway in front of the agent sends only the header.
     if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
         problem.setdefault("retry_after_ms", 1000 * int(retry_after))
@@ -363,3 +410,10 @@ def _validate_header_value(name: str, value: object) -> None:
 
 def _get_job_path(job_id: str) -> str:
     return f"/v1/checks/{quote(job_id, safe='')}"
+
+
+def _get_hold_path(hold_id: str) -> str:
+    # A URL cannot have these as a segment, so the request would go to another route.
+    if hold_id in ("", ".", ".."):
+        raise InvalidArgumentError('hold_id must not be "", "." or ".."')
+    return f"/v1/holds/{quote(hold_id, safe='')}"

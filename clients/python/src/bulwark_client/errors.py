@@ -21,6 +21,7 @@ class ApiError(BulwarkError):
         self.field: str | None = problem.get("field")
         self.bank: str | None = problem.get("bank")
         self.reason: str | None = problem.get("reason")
+        self.request_id: str | None = problem.get("request_id")
         self.retry_after_ms: int | None = problem.get("retry_after_ms")
 
 

@@ -8,6 +8,7 @@ from typing import Any, Literal, Self, TypeVar
 from .errors import VerificationError
 
 JobState = Literal["queued", "leased", "succeeded", "failed", "expired"]
+HoldState = Literal["pending", "approved", "funded"]
 Priority = Literal["live", "background"]
 FeeState = Literal["held", "charged", "refunded"]
 
@@ -40,6 +41,35 @@ class HoldRequest:
 
     id: str
     ttl_seconds: int
+
+
+@dataclass(frozen=True, kw_only=True, repr=False)
+class Hold:
+    """An application that other checks count. Its `repr` has no amounts and no borrower."""
+
+    id: str
+    state: HoldState
+    borrower_ids: tuple[str, ...]
+    balance_cents: int
+    variable_rate_cents: int
+    monthly_payment_cents: int
+    expires_at: datetime | None
+    funded_at: datetime | None
+    loan_id: str | None
+    job_ids: tuple[str, ...]
+
+    def __repr__(self) -> str:
+        return f"Hold(id={self.id!r}, state={self.state!r})"
+
+    @classmethod
+    def from_document(cls, document: Mapping[str, Any]) -> Self:
+        """Converts the parsed JSON of a hold."""
+        members = select_fields(cls, document)
+        for name in ("borrower_ids", "job_ids"):
+            members[name] = tuple(members[name])
+        for name in ("expires_at", "funded_at"):
+            members[name] = members[name] and datetime.fromisoformat(members[name])
+        return cls(**members)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -107,7 +137,7 @@ class Statement:
 
 
 def select_fields(
-    model: type[Verdict | PolicyId | Account | FeeTotals], document: Mapping[str, Any]
+    model: type[Verdict | PolicyId | Account | FeeTotals | Hold], document: Mapping[str, Any]
 ) -> dict[str, Any]:
     """Returns the members of `document` that `model` has. A newer agent may send more."""
     names = {member.name for member in fields(model)}

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::State,
     http::{HeaderMap, StatusCode, header},
@@ -12,7 +12,7 @@ use axum::{
 use bulwark_messages::{
     document::{CheckRequest, JobDocument},
     issued_key::IssuedKey,
-    ledger_api::JobRecord,
+    ledger_api::{JobRecord, JobState},
 };
 use bulwark_types::{
     TIMEOUT_RANGE_MS,
@@ -24,13 +24,17 @@ use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
+    access::RequestId,
     extract::{
         Identifier, Parameters, canonicalize_key, find_repeated_key, get_idempotency_key, read_json,
     },
     problem::{Problem, ProblemCode},
+    slow_checks::FinishedRequest,
 };
 use crate::{
     agent::Agent,
+    credentials::Caller,
+    ledger::LedgerError,
     submission,
     submit_error::SubmitError,
     validation::{Check, encode_canonically},
@@ -83,10 +87,10 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
         min_length = 1,
         max_length = 255,
         description = "The same key and body always return the same job."
-    )),
+    ), WaitParameters),
     request_body = CheckRequest,
     responses(
-        (status = 202, body = JobDocument, description = "The job is saved."),
+        (status = 202, body = JobDocument, description = "The job is saved. With `wait_ms` it is terminal, unless that time has passed or its shard has failed."),
         (status = 400, description = "The body is not JSON, or the key is missing."),
         (status = 408, description = "The body did not arrive within 10 s."),
         (status = 409, description = "The hold with `hold.id` is funded."),
@@ -100,12 +104,48 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
 )]
 pub async fn submit_check(
     State(agent): State<Arc<Agent>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Extension(request_id): Extension<RequestId>,
+    Parameters(parameters): Parameters<WaitParameters>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let arrived_at = Instant::now();
     let request = read_json::<CheckRequest>(body).await?;
     let key = resolve_key(&agent, get_idempotency_key(&headers)?).await?;
+    let resolved_at = Instant::now();
+    let mut result = save_check(&agent, key, request, arrived_at).await;
+    let saved_at = Instant::now();
+    // The job is saved, so no failure of the wait may read as a refusal.
+    if let Ok(record) = &mut result
+        && matches!(record.state, JobState::Queued | JobState::Leased)
+        && let Some(Ok(Some(newer_record))) =
+            wait_for_job(&agent, record.header.job_id, parameters.wait_ms).await
+    {
+        *record = newer_record;
+    }
+    FinishedRequest {
+        request_id,
+        caller,
+        status: (result.as_ref())
+            .map_or_else(Problem::get_status, |_| StatusCode::ACCEPTED.as_u16()),
+        job_id: result.as_ref().ok().map(|record| record.header.job_id),
+        instants: [arrived_at, resolved_at, saved_at, Instant::now()],
+    }
+    .log_if_slow(&agent, || Some(agent.route_key(key).ok()?.submission_id));
+    let document = build_key_document(&agent, &result?)?;
+    let location = [(header::LOCATION, format!("/v1/checks/{}", document.job_id))];
+    agent.settle_claims(&document).await;
+    Ok((StatusCode::ACCEPTED, location, Json(document)))
+}
+
+/// Returns the job of `key`, which is new unless `request` repeats it.
+async fn save_check(
+    agent: &Arc<Agent>,
+    key: DerivedKey,
+    request: CheckRequest,
+    arrived_at: Instant,
+) -> Result<JobRecord, Problem> {
     let (secret, canonical_request) = (agent.get_secret(), encode_canonically(&request));
     let digest = secret.derive_request_digest(key.id, &canonical_request);
     // The job may have been saved under another version of the root secret.
@@ -113,28 +153,25 @@ pub async fn submit_check(
         let digests = secret.list_request_digests(key.id, &canonical_request);
         digests.contains(&record.header.request_digest)
     };
-    let record = match Check::new(request, &agent.get_topology(), &agent.get_record()) {
-        Ok(check) => match submit_to_owner(&agent, key, digest, check, arrived_at).await {
-            Err(error @ SubmitError::Conflict) => match agent.find_job_by_key(key).await? {
-                Some(record) if is_repeated(&record) => Ok(record),
-                Some(_) => Err(error),
-                None => Err(SubmitError::Unknown(
-                    "a recovery or retention removed the key's job during this request".into(),
-                )),
-            }?,
-            result => result?,
+    Ok(
+        match Check::new(request, &agent.get_topology(), &agent.get_record()) {
+            Ok(check) => match submit_to_owner(agent, key, digest, check, arrived_at).await {
+                Err(error @ SubmitError::Conflict) => match agent.find_job_by_key(key).await? {
+                    Some(record) if is_repeated(&record) => Ok(record),
+                    Some(_) => Err(error),
+                    None => Err(SubmitError::Unknown(
+                        "a recovery or retention removed the key's job during this request".into(),
+                    )),
+                }?,
+                result => result?,
+            },
+            // The job may have been saved under another revision or release, or with another `timeout_ms`.
+            Err(error) => {
+                let record = agent.find_job_by_key(key).await?;
+                record.filter(is_repeated).ok_or(error)?
+            }
         },
-        // The job may have been saved under another revision or release, or with another `timeout_ms`.
-        Err(error) => {
-            let record = agent.find_job_by_key(key).await?;
-            record.filter(is_repeated).ok_or(error)?
-        }
-    };
-    let job_id = record.header.job_id;
-    let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
-    let document = build_key_document(&agent, &record)?;
-    agent.settle_claims(&document).await;
-    Ok((StatusCode::ACCEPTED, location, Json(document)))
+    )
 }
 
 /// Submits `check` to the shard that owns `key`.
@@ -211,6 +248,21 @@ pub struct WaitParameters {
     wait_ms: u32,
 }
 
+/// Returns the answer to a long poll for the job, or `None` if `wait_ms` is 0 or none has come in that time.
+async fn wait_for_job(
+    agent: &Agent,
+    job_id: JobId,
+    wait_ms: u32,
+) -> Option<Result<Option<JobRecord>, LedgerError>> {
+    // Only a caller that has asked to wait also waits for the end of an outage.
+    let wait_ms = Some(wait_ms.min(*TIMEOUT_RANGE_MS.end())).filter(|&wait_ms| wait_ms > 0)?;
+    let ledger = &agent.find_job_shard(job_id).ok()?.ledger;
+    // A new leader starts the wait afresh, so the agent times it too.
+    let timeout = Duration::from_millis(wait_ms.into()) + LONG_POLL_GRACE_PERIOD;
+    let long_poll = tokio::time::timeout(timeout, ledger.get_job(job_id, wait_ms));
+    agent.shutdown.run_until_cancelled(long_poll).await?.ok()
+}
+
 /// Returns a job of this bank. The read is linearizable.
 #[utoipa::path(
     get,
@@ -230,18 +282,9 @@ pub async fn get_check(
     Parameters(parameters): Parameters<WaitParameters>,
 ) -> Result<Json<JobDocument>, Problem> {
     let ledger = &agent.find_job_shard(job_id)?.ledger;
-    let wait_ms = parameters.wait_ms.min(*TIMEOUT_RANGE_MS.end());
-    // A new leader starts the wait afresh, so the agent times it too.
-    let timeout = Duration::from_millis(wait_ms.into()) + LONG_POLL_GRACE_PERIOD;
-    let long_poll = tokio::time::timeout(timeout, ledger.get_job(job_id, wait_ms));
-    // Only a caller that has asked to wait also waits for the end of an outage.
-    let result = match wait_ms {
-        0 => None,
-        _ => agent.shutdown.run_until_cancelled(long_poll).await,
-    };
-    let record = match result {
-        Some(Ok(result)) => result?,
-        _ => ledger.fail_if_down(ledger.get_job(job_id, 0)).await?,
+    let record = match wait_for_job(&agent, job_id, parameters.wait_ms).await {
+        Some(result) => result?,
+        None => ledger.fail_if_down(ledger.get_job(job_id, 0)).await?,
     };
     let document = build_found_document(&agent, record)?;
     agent.settle_claims(&document).await;

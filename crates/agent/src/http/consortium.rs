@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::{Json, body::Body, extract::State};
+use axum::{Extension, Json, body::Body, extract::State};
 use bulwark_contributor::BorrowerHasher;
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_types::{
@@ -15,10 +15,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
+    access::RequestId,
     extract::{Identifier, OutageParameters, Parameters, read_json},
     problem::{Problem, ProblemCode},
 };
-use crate::agent::Agent;
+use crate::{agent::Agent, credentials::Caller};
 
 /// Returns the public key of every group that the cluster has ever had.
 ///
@@ -280,11 +281,14 @@ pub struct BorrowerDigest {
 )]
 pub async fn get_borrower_digest(
     State(agent): State<Arc<Agent>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Extension(request_id): Extension<RequestId>,
     body: Body,
 ) -> Result<Json<BorrowerDigest>, Problem> {
     let query = read_json::<BorrowerQuery>(body).await?;
     let hasher = BorrowerHasher::new(&agent.get_secret(), &agent.get_topology().settings);
     let digests = hasher.list_digests(&query.borrower_id);
+    tracing::info!(request_id = request_id.as_str(), token = caller.name, borrower_digest = %digests[0], "resolved a borrower's digest");
     Ok(Json(BorrowerDigest {
         borrower_digest: digests[0],
         digests,

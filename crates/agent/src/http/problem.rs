@@ -28,6 +28,7 @@ const MAX_DETAIL_LENGTH: usize = 500;
 pub enum ProblemCode {
     MalformedRequest,
     Unauthorized,
+    Forbidden,
     NotFound,
     MethodNotAllowed,
     RequestTimeout,
@@ -50,6 +51,7 @@ impl ProblemCode {
         match self {
             Self::MalformedRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound | Self::HoldNotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -111,6 +113,10 @@ impl Problem {
             job_id: None,
             retry_after_ms: None,
         }
+    }
+
+    pub fn get_status(&self) -> u16 {
+        self.status
     }
 
     pub fn from_field(code: ProblemCode, error: FieldError) -> Self {

@@ -98,6 +98,11 @@ impl Ledger {
             BankRequest::SyncHolds(request) => {
                 BankResponse::Holds(self.sync_holds(bank, *request).await?.into())
             }
+            BankRequest::GetCheckTiming(job_id) => BankResponse::CheckTiming(
+                self.check_queue
+                    .slow_rows
+                    .find_timing(JobKey { bank, job_id }),
+            ),
             BankRequest::GetHistoryBounds => {
                 BankResponse::HistoryBounds(self.read_history_bounds().await?)
             }

@@ -5,6 +5,7 @@
 mod checks;
 mod leases;
 mod saved_jobs;
+mod slow_rows;
 mod view;
 
 use std::{
@@ -58,6 +59,7 @@ struct CheckRequest {
 pub(super) struct CheckQueue {
     sender: mpsc::UnboundedSender<CheckRequest>,
     receiver: Mutex<mpsc::UnboundedReceiver<CheckRequest>>,
+    pub slow_rows: slow_rows::SlowRows,
 }
 
 impl Default for CheckQueue {
@@ -66,6 +68,7 @@ impl Default for CheckQueue {
         Self {
             sender,
             receiver: receiver.into(),
+            slow_rows: Default::default(),
         }
     }
 }
@@ -73,6 +76,8 @@ impl Default for CheckQueue {
 /// The requests that wait for one new row.
 struct Requests {
     submission: Arc<CheckSubmission>,
+    received_at: Timestamp,
+    proposed_at: Option<Timestamp>,
     checked_sequence: u64,
     responder: oneshot::Sender<CheckOutcome>,
     /// The later requests of its key, each with whether it has the same `request_digest`.
@@ -270,6 +275,8 @@ impl<'a> Leadership<'a> {
         }
         let requests = Some(Requests {
             submission: row.submission.clone(),
+            received_at: self.now,
+            proposed_at: None,
             checked_sequence,
             responder,
             repeats: Vec::new(),
@@ -286,8 +293,23 @@ impl<'a> Leadership<'a> {
 
     /// Removes a job and answers its requests. `outcome` is `None` if it is unknown.
     fn end_job(&mut self, key: JobKey, outcome: Option<CheckOutcome>) {
-        self.sequencer.remove_row(key);
         let requests = self.jobs.remove(&key).and_then(|job| job.requests);
+        if let Some(&Requests {
+            received_at,
+            proposed_at,
+            ..
+        }) = requests.as_ref()
+        {
+            let get_batch = || self.sequencer.describe_batch(key);
+            (self.ledger.check_queue.slow_rows).record_row(
+                key,
+                received_at,
+                proposed_at,
+                self.now,
+                get_batch,
+            );
+        }
+        self.sequencer.remove_row(key);
         let Some((requests, outcome)) = requests.zip(outcome) else {
             return;
         };

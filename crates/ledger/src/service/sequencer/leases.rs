@@ -88,10 +88,11 @@ impl Leadership<'_> {
     }
 
     fn set_proposed(&mut self, key: JobKey, is_proposed: bool) {
-        self.jobs
-            .get_mut(&key)
-            .expect("the job is pending")
-            .is_proposed = is_proposed;
+        let job = self.jobs.get_mut(&key).expect("the job is pending");
+        job.is_proposed = is_proposed;
+        if let Some(requests) = &mut job.requests {
+            requests.proposed_at = is_proposed.then_some(self.now);
+        }
     }
 
     fn handle_result(&mut self, key: JobKey, result: RowResult) {
