@@ -11,7 +11,6 @@ use bulwark_types::{
     borrower_id::BorrowerIdError,
     ids::{Digest, GroupId, ShardId},
     policy::PolicyId,
-    subject::SubjectError,
 };
 
 /// The journal is not open, or has failed during the operation.
@@ -28,16 +27,10 @@ pub enum Refusal {
     InvalidBorrowerId(#[from] BorrowerIdError),
     #[error("the request is invalid: {0}")]
     InvalidApplicants(#[from] ApplicantError),
-    #[error("the request is invalid: {0}")]
-    InvalidSubject(#[from] SubjectError),
     #[error("it has not approved the policy with digest {0}")]
     PolicyNotApproved(Digest),
     #[error(transparent)]
     InvalidCandidates(#[from] SealError),
-    #[error(
-        "the submitter operates a member of candidate group {0}, which is allowed only for a sole candidate while no other group is available"
-    )]
-    OperatedCandidate(GroupId),
     #[error("the job's deadline has passed")]
     DeadlinePassed,
     #[error("the query budget for this borrower is exhausted")]
@@ -56,12 +49,8 @@ pub enum Refusal {
     UnverifiedSecret,
     #[error("it cannot reach the ledger")]
     LedgerUnavailable,
-    #[error("its topology and those of the members of candidate group {0} have different keys")]
+    #[error("its topology and those of the members of group {0} have different keys")]
     KeyMismatch(GroupId),
-    #[error(
-        "it has other keys than the members of candidate group {0}, and another group can read its input"
-    )]
-    AvoidableKeyMismatch(GroupId),
     #[error("its topology and the submitter's have different keys")]
     UnknownKey,
     #[error("it has no connection to most other banks")]
@@ -93,20 +82,17 @@ impl Refusal {
     /// Returns the name in problem documents, audit lines and metrics.
     pub fn get_reason(&self) -> ContributionFailureReason {
         match self {
-            Self::InvalidRequest(_)
-            | Self::InvalidBorrowerId(_)
-            | Self::InvalidApplicants(_)
-            | Self::InvalidSubject(_) => ContributionFailureReason::InvalidRequest,
+            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidApplicants(_) => {
+                ContributionFailureReason::InvalidRequest
+            }
             Self::PolicyNotApproved(_) | Self::MissingPolicyVersion(_) => {
                 ContributionFailureReason::PolicyNotApproved
             }
             Self::InvalidCandidates(_)
             | Self::KeyMismatch(_)
-            | Self::AvoidableKeyMismatch(_)
             | Self::UnknownKey
             | Self::Isolated
             | Self::MissingShard(_) => ContributionFailureReason::InvalidCandidates,
-            Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
             Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,
             Self::BudgetExhausted | Self::NoBudgetUnits => {
                 ContributionFailureReason::BudgetExhausted
