@@ -4,6 +4,8 @@
 //! The agents, four replicas and the workers that get the inputs are real processes. This process plays the
 //! fifth replica, and encrypts the other banks' rows. It sends `bank-00` a batch at each tick, and any full batch at once.
 
+mod support;
+
 use std::{
     fs::{self, File},
     io::{BufWriter, Write},
@@ -11,7 +13,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
 use bulwark_messages::batch_api::{CollectionRequest, CollectionResponse, PositionRequest};
 use bulwark_node::{ConfigFile, NodeContext};
@@ -30,11 +32,12 @@ use bulwark_types::{
 };
 use clap::Parser;
 use rand::seq::IndexedMutRandom;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
 };
+
+use self::support::{Usage, run_on_cores};
 
 const BANK_COUNT: u16 = 60;
 const REPLICA: ReplicaId = ReplicaId {
@@ -195,38 +198,6 @@ impl Leader {
     }
 }
 
-struct Usage {
-    cpu_time: Duration,
-    /// How often a thread that still exists has blocked.
-    wakeup_count: u32,
-}
-
-impl Usage {
-    fn read(pid: u32) -> Result<Self> {
-        let read_count = |thread: fs::DirEntry| {
-            let status = fs::read_to_string(thread.path().join("status")).ok()?;
-            let count =
-                (status.lines()).find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
-            count.trim().parse::<u32>().ok()
-        };
-        let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
-        Ok(Self {
-            cpu_time: read_cpu_time(pid)?,
-            wakeup_count: threads.filter_map(read_count).sum(),
-        })
-    }
-
-    /// Describes the usage of process `pid` since `self`, divided by `divisor`.
-    fn describe_increase(&self, pid: u32, divisor: u32) -> Result<String> {
-        let end = Self::read(pid)?;
-        Ok(format!(
-            "{} CPU-µs, {:.1} wake-ups",
-            ((end.cpu_time - self.cpu_time) / divisor).as_micros(),
-            f64::from(end.wakeup_count.saturating_sub(self.wakeup_count)) / f64::from(divisor)
-        ))
-    }
-}
-
 fn get_agent() -> NodeId {
     NodeId::Agent(BankId(0).into())
 }
@@ -243,13 +214,6 @@ fn write_book(path: &Path, row_count: u64) -> Result<()> {
     let totals = [18_000_000, 2_400_000, 120_000].map(|cents| (cents * row_count).to_string());
     writeln!(file, "Total,{}", totals.join(","))?;
     Ok(file.into_inner()?.sync_all()?)
-}
-
-/// Returns the user and system time of process `pid`, which `/proc` counts in units of 10 ms.
-fn read_cpu_time(pid: u32) -> Result<Duration> {
-    let text = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let tick_counts = text.split(' ').skip(13).take(2).map(str::parse::<u32>);
-    Ok(Duration::from_millis(10) * tick_counts.sum::<Result<u32, _>>()?)
 }
 
 async fn run_benchmark(arguments: Arguments) -> Result<()> {
@@ -337,21 +301,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn pin_thread(cores: &[usize]) -> Result<()> {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    Ok(sched_setaffinity(None, &set)?)
-}
-
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let core_count = arguments.core_count;
-    let allowed_cores = sched_getaffinity(None)?;
-    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core)));
-    ensure!(cores.len() >= core_count, "needs {core_count} cores");
-    // The runtime's threads inherit the first affinity, and the cluster's processes the second.
-    pin_thread(&cores[core_count.min(cores.len() - 1)..])?;
-    let runtime = tokio::runtime::Runtime::new()?;
-    pin_thread(&cores[..core_count])?;
-    runtime.block_on(run_benchmark(arguments))
+    run_on_cores(arguments.core_count, run_benchmark(arguments))
 }
