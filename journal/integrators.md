@@ -26,3 +26,21 @@ A client that disconnects gets no line, since its handler ends.
 
 A scope for each method would let a desk that reads its own result export all jobs. So scopes follow what a route discloses: one job, the holds, all jobs, or the audit log's borrowers. A route that no rule names needs `history`.
 `api_token` keeps every scope, since programs of 1ae7cd0 use it for everything.
+
+## Times through the Python client
+
+3dc42ecc in the development profile, `bulwark up` with 10 banks on four cores of a host at a load average above 100. One check at a time; each figure is the median of 40, in ms, for three interleaved runs.
+
+| Call | Run 1 | 2 | 3 |
+|---|---|---|---|
+| Submit, then `wait_for_job` | 21.5 | 19.7 | 20.2 |
+| Submit with `wait` | 20.6 | 19.7 | 20.7 |
+| The same with three co-borrowers | 21.1 | 20.7 | 20.6 |
+| With a payoff | 20.6 | 19.4 | 20.2 |
+| Under `mortgage`, which has two scenarios | 20.5 | 18.6 | 19.1 |
+| With a hold | 23.1 | 20.5 | 21.2 |
+| `fund_hold` | 9.6 | 8.6 | 9.0 |
+| `delete_hold` | 8.9 | 8.7 | 8.8 |
+| `verify_job` with a payoff and the default policy | 3.3 | 3.3 | 3.5 |
+
+I had expected `wait_ms` to save a millisecond or two. On loopback it saves nothing measurable, since the second call overlaps the evaluation. It saves a call, and time only where the client's round trip exceeds the evaluation.

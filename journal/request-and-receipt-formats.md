@@ -53,4 +53,6 @@ It does not hold for `stress_ok`, which mixes two totals: an overstated payment 
 
 **The hold's ID shares the padded list of the applicants' IDs.** A field of its own would add 128 bytes to every request in the log. `EncryptedRequest` grew from 573 to 603 bytes, and the IDs of a check have 512 bytes together.
 
+**The released verifier.** The binary of 1ae7cd0 accepts each valid [test vector](../clients/test-vectors/receipts.json) whose request has no new member, and refuses those from which a co-borrower, a payoff or a hold was removed.
+
 **The header's encoding.** `options_commitment` is in `JobSubject`, so the wire encoding of a header changed. Inputs that 1ae7cd0 sealed are bound to the former one, which `encode_as_released` keeps.

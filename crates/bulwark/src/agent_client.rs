@@ -16,6 +16,7 @@ use bulwark_messages::{
 use bulwark_node::agent_config::SecretString;
 use bulwark_types::ids::{BankId, JobId};
 use futures::{StreamExt, stream::FuturesUnordered};
+use indicatif::HumanDuration;
 use reqwest::{Certificate, RequestBuilder, Response, StatusCode, Url, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -216,8 +217,14 @@ impl AgentClient {
                 true => "; another attempt may have saved the check, so retry with the same key",
                 false => "",
             };
+            let retry_note = (problem["retry_after_ms"].as_u64()).map_or(String::new(), |ms| {
+                format!(
+                    "; retry after {}",
+                    HumanDuration(Duration::from_millis(ms.max(1000)))
+                )
+            });
             bail!(
-                "the agent answers {status}: {}{suffix}",
+                "the agent answers {status}: {}{retry_note}{suffix}",
                 detail.replace(char::is_control, " ")
             );
         }
