@@ -1,7 +1,6 @@
 # The worker's tests on batch leases
 
-The former tests of leases are in `crates/worker/tests/single_jobs/`, unchanged, until that path is deleted. Each file beside that directory now uses batch leases. A test keeps its name, seeds and limits unless it is listed here.
-`stock.rs`, `stalled_epochs.rs`, `foreign_files.rs`, and the tests of generation, guests and keys in `progress.rs` and `dishonest_peers.rs`, run only with batch leases.
+The tests of leases of single jobs, last in `crates/worker/tests/single_jobs/`, went with that path. The file of the same name in `crates/worker/tests/` uses batch leases. A test keeps its name, seeds and limits unless it is listed here.
 
 | Former test | Successor | Difference |
 |---|---|---|

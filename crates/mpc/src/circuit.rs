@@ -5,15 +5,10 @@ use std::ops::Range;
 use crate::field::Fp;
 use crate::preprocessing::BLOCK_TRIPLE_COUNT;
 use crate::preprocessing::layout::FACTOR_COUNT;
-use crate::range_proof::{self, MASKED_DIGIT_INPUTS, VALUE_COUNT};
 use crate::sign_test::OPENING_COUNTS;
 
-/// The Beaver triple whose `a` masks the consistency check.
-pub(crate) const CONSISTENCY_TRIPLE: usize = 0;
 /// The Beaver triple that blinds the combined error.
-pub(crate) const VALIDITY_TRIPLE: usize = 1;
-/// The round that opens the masked digits of the range proofs.
-pub(crate) const PROOF_ROUND: usize = 1;
+pub(crate) const VALIDITY_TRIPLE: usize = 0;
 
 /// A secret value of the [`CircuitBuilder`] that returned it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,9 +54,7 @@ pub(crate) enum Part {
     BlindedFactors,
     /// `left - a` and `right - b` of each multiplication.
     MaskedOperands,
-    /// The masked digits of each range proof.
-    MaskedDigits,
-    /// A random combination of the requirements and the proofs' errors, less `a`.
+    /// A random combination of the requirements and the external error, less `a`.
     MaskedError,
     /// That combination, times the nonzero `b`.
     Validity,
@@ -69,12 +62,11 @@ pub(crate) enum Part {
     Outputs,
 }
 
-pub(crate) const PARTS: [Part; 8] = [
+pub(crate) const PARTS: [Part; 7] = [
     Part::MaskedInputs,
     Part::MaskedScores,
     Part::BlindedFactors,
     Part::MaskedOperands,
-    Part::MaskedDigits,
     Part::MaskedError,
     Part::Validity,
     Part::Outputs,
@@ -98,7 +90,6 @@ impl Part {
             | Self::MaskedScores
             | Self::BlindedFactors
             | Self::MaskedOperands
-            | Self::MaskedDigits
             | Self::MaskedError => OpeningKind::Masked,
             Self::Validity => OpeningKind::Validity,
             Self::Outputs => OpeningKind::Outputs,
@@ -115,7 +106,6 @@ pub struct CircuitBuilder {
     layers: Vec<Layer>,
     multiplication_count: usize,
     requirements: Vec<Wire>,
-    proofs: Vec<Wire>,
     has_external_error: bool,
 }
 
@@ -130,14 +120,6 @@ impl CircuitBuilder {
         let wire = self.add_wire(0);
         self.inputs.push(wire);
         wire
-    }
-
-    /// Appends the inputs of [`range_proof::derive_inputs`], and returns the values among them. The
-    /// evaluation ends as invalid unless their range proof holds. It takes no block.
-    pub fn add_proven_values(&mut self) -> [Wire; VALUE_COUNT] {
-        let inputs = [(); range_proof::INPUT_COUNT].map(|()| self.add_input());
-        self.proofs.push(inputs[0]);
-        std::array::from_fn(|index| inputs[index])
     }
 
     /// Returns `constant + sum(coefficient * wire)` over `terms`. It needs no interaction.
@@ -213,8 +195,8 @@ impl CircuitBuilder {
 
     /// Finishes a circuit that opens its validity, and in the next round its `outputs`.
     pub fn build(mut self, outputs: &[Wire]) -> Circuit {
-        let error_depth = self.proofs.first().map_or(0, |_| PROOF_ROUND + 1);
-        let round_count = self.layers.len().max(error_depth + 3);
+        // The masked error, the validity and the outputs each need a round.
+        let round_count = self.layers.len().max(3);
         self.layers.resize_with(round_count, Layer::default);
         let mut block_count =
             (VALIDITY_TRIPLE + 1 + self.multiplication_count).div_ceil(FACTOR_COUNT);
@@ -226,7 +208,6 @@ impl CircuitBuilder {
             wire_count: self.depths.len(),
             inputs: self.inputs,
             layers: self.layers,
-            proofs: self.proofs,
             has_external_error: self.has_external_error,
             requirements: self.requirements,
             outputs: outputs.to_vec(),
@@ -250,8 +231,6 @@ pub struct Circuit {
     pub(crate) wire_count: usize,
     pub(crate) inputs: Vec<Wire>,
     pub(crate) layers: Vec<Layer>,
-    /// The first of the consecutive input wires of each range proof.
-    pub(crate) proofs: Vec<Wire>,
     pub(crate) has_external_error: bool,
     /// The wires that are zero for valid inputs.
     pub(crate) requirements: Vec<Wire>,
@@ -275,7 +254,7 @@ impl Circuit {
         self.get_block_count() * BLOCK_TRIPLE_COUNT
     }
 
-    /// Returns the number of rounds of openings, without the consistency check.
+    /// Returns the number of rounds of openings.
     pub fn get_round_count(&self) -> usize {
         self.layers.len()
     }
@@ -328,13 +307,10 @@ impl Circuit {
             Part::MaskedScores => count_test_openings(1),
             Part::BlindedFactors => count_test_openings(2),
             Part::MaskedOperands => 2 * self.layers[round].multiplications.len(),
-            Part::MaskedDigits if round == PROOF_ROUND => {
-                self.proofs.len() * MASKED_DIGIT_INPUTS.len()
-            }
             Part::MaskedError => usize::from(remaining_round_count == 2),
             Part::Validity => usize::from(remaining_round_count == 1),
             Part::Outputs if remaining_round_count == 0 => self.outputs.len(),
-            Part::MaskedDigits | Part::Outputs => 0,
+            Part::Outputs => 0,
         }
     }
 }

@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
-use crate::circuit::{CONSISTENCY_TRIPLE, Circuit, PARTS, PROOF_ROUND, Part, VALIDITY_TRIPLE};
+use crate::circuit::{Circuit, PARTS, Part, VALIDITY_TRIPLE};
 use crate::field::Fp;
 use crate::preprocessing::BlockRange;
 use crate::preprocessing::layout::{FACTOR_COUNT, get_triple_columns};
-use crate::range_proof::{self, MASKED_DIGIT_INPUTS};
 use crate::sign_test::{OPENING_COUNTS, SignTests};
 
 /// Why an [`Evaluator`] refused a call. Its state is unchanged.
@@ -50,7 +49,7 @@ pub enum EvaluatorError {
 /// How an evaluation ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Outcome {
-    /// A requirement or a range proof failed. No output was opened.
+    /// A requirement failed, or the external error is not zero. No output was opened.
     Invalid,
     /// The circuit's outputs.
     Valid(Vec<Fp>),
@@ -75,7 +74,7 @@ pub struct Evaluator {
 impl Evaluator {
     /// Starts an evaluation. `blocks` must have exactly the circuit's block count.
     ///
-    /// The coefficients of the checks hash `challenge` and `input_digest`, which must determine every
+    /// The coefficients of the requirements hash `challenge` and `input_digest`, which must determine every
     /// member's `input_shares`. So a dealer that knows `challenge` still cannot choose its input for them.
     /// Both must be the same for all members, and `blocks`, which has the masks, serves one pair only.
     pub fn new(
@@ -128,13 +127,6 @@ impl Evaluator {
     /// Returns the circuit.
     pub fn get_circuit(&self) -> &Circuit {
         &self.circuit
-    }
-
-    /// Returns this member's share of a random combination of the inputs plus a random mask.
-    pub fn get_consistency_share(&self) -> Fp {
-        let inputs = self.circuit.inputs.iter().map(|wire| self.wires[wire.0]);
-        self.combine_randomly(b"bulwark consistency coefficients v1", inputs)
-            + self.get_triple(CONSISTENCY_TRIPLE)[0]
     }
 
     /// Returns the number of applied openings, which is the index of the next round to open.
@@ -250,12 +242,6 @@ impl Evaluator {
                     *pair = [self.wires[gate.left.0] - a, self.wires[gate.right.0] - b];
                 }
             }
-            Part::MaskedDigits => {
-                let chunks = shares.chunks_mut(MASKED_DIGIT_INPUTS.len());
-                for (chunk, inputs) in chunks.zip(self.list_proof_inputs()) {
-                    chunk.copy_from_slice(&inputs[MASKED_DIGIT_INPUTS]);
-                }
-            }
             Part::MaskedError => {
                 shares[0] = self.combine_errors() - self.get_triple(VALIDITY_TRIPLE)[0];
             }
@@ -284,39 +270,16 @@ impl Evaluator {
     }
 
     /// Returns a share of a value that is zero for valid inputs. The coefficients are drawn after the
-    /// inputs, so no error can cancel another. False masked digits shift it by a public value.
+    /// inputs, so no error can cancel another.
     fn combine_errors(&self) -> Fp {
-        let proof_errors = self
-            .list_proof_inputs()
-            .enumerate()
-            .flat_map(|(index, inputs)| {
-                let opened = self.get_opened(PROOF_ROUND, Part::MaskedDigits);
-                let length = MASKED_DIGIT_INPUTS.len();
-                range_proof::compute_error_share(inputs, &opened[index * length..][..length])
-            });
-        let differences = self
-            .circuit
-            .requirements
-            .iter()
-            .map(|wire| self.wires[wire.0]);
-        let errors = Zeroizing::new(Vec::from_iter(proof_errors.chain(differences)));
-        self.combine_randomly(b"bulwark validity coefficients v1", errors.iter().copied())
-            + self.external_error.unwrap_or_default()
-    }
-
-    fn list_proof_inputs(&self) -> impl Iterator<Item = &[Fp]> {
-        (self.circuit.proofs.iter()).map(|wire| &self.wires[wire.0..][..range_proof::INPUT_COUNT])
-    }
-
-    /// Returns the combination of `shares` with the coefficients of `label`.
-    fn combine_randomly(&self, label: &[u8], shares: impl ExactSizeIterator<Item = Fp>) -> Fp {
-        let mut words = vec![[0; 8]; shares.len()];
+        let mut words = vec![[0; 8]; self.circuit.requirements.len()];
         blake3::Hasher::new_keyed(&self.coefficient_key)
-            .update(label)
+            .update(b"bulwark validity coefficients v1")
             .finalize_xof()
             .fill(words.as_flattened_mut());
-        (shares.zip(words))
-            .map(|(share, word)| share * Fp::from_random_bytes(word))
+        (self.circuit.requirements.iter().zip(words))
+            .map(|(wire, word)| self.wires[wire.0] * Fp::from_random_bytes(word))
+            .chain(*self.external_error)
             .sum()
     }
 

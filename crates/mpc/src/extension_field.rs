@@ -12,8 +12,6 @@ impl zeroize::DefaultIsZeroes for Fp2 {}
 
 impl Fp2 {
     pub const ZERO: Self = Self([Fp::ZERO; 2]);
-    pub const ONE: Self = Self([Fp::ONE, Fp::ZERO]);
-
     /// Maps the first 16 bytes of `hash` to an element.
     pub fn from_hash(hash: &blake3::Hash) -> Self {
         let (words, _) = hash.as_bytes().as_chunks::<ELEMENT_LENGTH>();

@@ -3,8 +3,7 @@
 //! With the transcript fixed, each share that a member sends is affine in its input and block shares.
 //! The test changes hidden values by sharings that are zero at a pair's points. For each round it
 //! checks that masks which no earlier round used span the effect of changing all of them at once.
-//! The pair is assumed to see all five members' shares of every round. A proof's corrections are
-//! part of the fixed transcript, so changing its random sharings changes its digits and its claim.
+//! The pair is assumed to see all five members' shares of every round.
 //!
 //! The transcript may be false: the argument holds for any values that all members apply.
 
@@ -13,14 +12,11 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zeroize::Zeroizing;
 
 use crate::circuit::{Circuit, CircuitBuilder, Part};
 use crate::field::{Fp, raise_to_mersenne_power};
 use crate::preprocessing::BlockBatch;
 use crate::preprocessing::layout::{FACTOR_COUNT, FACTOR_SCORES, SCORE_COUNT};
-use crate::range_proof::{Corrections, SLOPES, prove_values, query_proof};
-use crate::seeded_sharing::{SEED_COUNT, SHARING_COUNT, Seed, expand_shares, list_seed_indexes};
 use crate::shamir::{Polynomial, get_member_point};
 use crate::testing::block_masks::{BlockChange, BlockMask, draw_block_change, list_block_masks};
 use crate::testing::rank::{find_unmasked_steps, list_pairs, share_hidden_one};
@@ -30,28 +26,18 @@ use crate::testing::{
 use crate::{Evaluator, EvaluatorError};
 
 const OUTPUT_MASK_INDEX: usize = 4;
-const CONTEXT: [u8; 32] = [2; 32];
 
 /// A shared value that no pair knows.
 #[derive(Clone, Copy)]
 enum Hidden {
     Input(usize),
-    /// One of the random sharings of a proof.
-    Sharing {
-        proof: usize,
-        index: usize,
-    },
-    Block {
-        block: usize,
-        column: usize,
-    },
+    Block { block: usize, column: usize },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum MaskKind {
     Block(BlockMask),
     Output,
-    Slope,
 }
 
 /// Increments of hidden values.
@@ -63,44 +49,9 @@ fn convert_change(change: BlockChange) -> Change {
         .collect()
 }
 
-#[derive(Clone)]
-struct Proof {
-    /// Each member's shares of the random sharings.
-    shares: [[Fp; SHARING_COUNT]; 5],
-    corrections: Corrections,
-}
-
-impl Proof {
-    fn new(values: [u64; 3], rng: &mut ChaCha8Rng) -> Self {
-        let seeds: [Seed; SEED_COUNT] = rng.random();
-        Self {
-            shares: array::from_fn(|member| {
-                *expand_shares(
-                    member,
-                    &list_seed_indexes(member).map(|index| seeds[index]),
-                    &CONTEXT,
-                )
-            }),
-            corrections: prove_values(values, &seeds, &CONTEXT),
-        }
-    }
-}
-
-fn append_proofs(input_shares: &[Vec<Fp>; 5], proofs: &[Proof]) -> [Vec<Fp>; 5] {
-    array::from_fn(|member| {
-        let inputs = proofs.iter().flat_map(|proof| {
-            let shares = Zeroizing::new(proof.shares[member]);
-            *query_proof(shares, &CONTEXT, &proof.corrections)
-        });
-        input_shares[member].iter().copied().chain(inputs).collect()
-    })
-}
-
 struct Run {
     circuit: Arc<Circuit>,
-    /// The inputs before those of `proofs`.
     input_shares: [Vec<Fp>; 5],
-    proofs: Vec<Proof>,
     batches: [Arc<BlockBatch>; 5],
     openings: Vec<Vec<Fp>>,
     /// Whether the true value of the validity is zero.
@@ -112,16 +63,13 @@ impl Run {
     fn new(
         circuit: Circuit,
         inputs: &[Fp],
-        proofs: &[[u64; 3]],
         mut change_opening: impl FnMut(usize, &mut [Fp]),
     ) -> Self {
         let (circuit, rng) = (Arc::new(circuit), &mut ChaCha8Rng::seed_from_u64(1));
         let input_shares = share_inputs(inputs, rng);
-        let proofs = Vec::from_iter(proofs.iter().map(|values| Proof::new(*values, rng)));
-        let all_shares = append_proofs(&input_shares, &proofs);
         let batches = generate_batches(1, circuit.get_block_count() as usize);
         let mut evaluators =
-            start_evaluators(&circuit, &all_shares, std::slice::from_ref(&batches), 0);
+            start_evaluators(&circuit, &input_shares, std::slice::from_ref(&batches), 0);
         let mut is_valid = false;
         while evaluators[0].get_outcome().is_none() {
             let round = evaluators[0].get_round();
@@ -135,54 +83,47 @@ impl Run {
         Self {
             circuit,
             input_shares,
-            proofs,
             batches,
             openings: evaluators[0].get_openings().to_vec(),
             is_valid,
         }
     }
 
-    /// Runs a circuit with two layers of sign tests, a requirement and two range proofs.
-    fn with_every_gate(proven_value: Fp, change_opening: impl FnMut(usize, &mut [Fp])) -> Self {
+    /// Runs a circuit with two layers of sign tests, and a requirement whose error is `error`.
+    fn with_every_gate(error: Fp, change_opening: impl FnMut(usize, &mut [Fp])) -> Self {
         let mut builder = CircuitBuilder::new();
         let inputs = [(); OUTPUT_MASK_INDEX + 1].map(|()| builder.add_input());
-        let proven = [(); 2].map(|()| builder.add_proven_values());
-        builder.require_zero(&[(1, inputs[3]), (-1, proven[0][1])]);
+        let debts = [(); 3].map(|()| builder.add_input());
+        builder.require_zero(&[(1, inputs[3]), (-1, debts[1])]);
         let results = [0, 1, 2].map(|index| {
-            let terms = [
-                (9, inputs[index]),
-                (-1, proven[0][index]),
-                (-1, proven[1][index]),
-            ];
+            let terms = [(9, inputs[index]), (-1, debts[index])];
             (1, builder.test_nonnegative(&terms, 0))
         });
         let majority = builder.test_nonnegative(&results, -2);
         let output = builder.sum(&[inputs[OUTPUT_MASK_INDEX], majority]);
-        let inputs = [650_000, 2_500_000, 48_000, 5000, 99].map(Fp::new);
-        let proofs = [[proven_value.value(), 5000, 120_000], [0; 3]];
-        Self::new(builder.build(&[output]), &inputs, &proofs, change_opening)
+        let mut inputs = [
+            650_000, 2_500_000, 48_000, 5000, 99, 18_000_000, 5000, 120_000,
+        ]
+        .map(Fp::new);
+        inputs[3] += error;
+        Self::new(builder.build(&[output]), &inputs, change_opening)
     }
 
-    /// Returns all members' shares of each round and of the consistency check, after `change`.
-    /// The check is listed last because it depends on the output mask, while no round depends on
-    /// the check's own mask.
+    /// Returns all members' shares of each round, after `change`.
     fn get_view(&self, change: &Change, hidden_one: [Fp; 5]) -> Vec<Vec<Fp>> {
-        let (mut input_shares, mut proofs) = (self.input_shares.clone(), self.proofs.clone());
+        let mut input_shares = self.input_shares.clone();
         let batches = array::from_fn(|member| {
             let mut batch = BlockBatch::clone(&self.batches[member]);
             for &(hidden, increment) in change {
                 *match hidden {
                     Hidden::Input(index) => &mut input_shares[member][index],
-                    Hidden::Sharing { proof, index } => &mut proofs[proof].shares[member][index],
                     Hidden::Block { block, column } => batch.get_share_mut(block, column),
                 } += increment * hidden_one[member];
             }
             Arc::new(batch)
         });
-        let input_shares = append_proofs(&input_shares, &proofs);
-        let mut view = vec![Vec::new(); 1 + self.openings.len()];
+        let mut view = vec![Vec::new(); self.openings.len()];
         for mut evaluator in start_evaluators(&self.circuit, &input_shares, &[batches], 0) {
-            view[self.openings.len()].push(evaluator.get_consistency_share());
             for (round, values) in self.openings.iter().enumerate() {
                 let mut shares = evaluator.get_shares(round).unwrap();
                 if self.is_valid {
@@ -202,10 +143,6 @@ impl Run {
             MaskKind::Output,
             vec![(Hidden::Input(OUTPUT_MASK_INDEX), Fp::ONE)],
         )];
-        for proof in 0..self.proofs.len() {
-            let changes = SLOPES.map(|index| vec![(Hidden::Sharing { proof, index }, Fp::ONE)]);
-            masks.extend(changes.map(|change| (MaskKind::Slope, change)));
-        }
         let block_masks = list_block_masks(&self.batches, self.circuit.get_block_count() as usize);
         for (kind, change) in block_masks {
             masks.push((MaskKind::Block(kind), convert_change(change)));
@@ -213,8 +150,8 @@ impl Run {
         masks
     }
 
-    /// Returns the steps at which the view of the operators at the points of `pair` depends on a
-    /// secret, if masks of the kind `removed` are constant. The last step is the consistency check.
+    /// Returns the rounds at which the view of the operators at the points of `pair` depends on a
+    /// secret, if masks of the kind `removed` are constant.
     fn find_leaks(&self, pair: [usize; 2], removed: Option<MaskKind>) -> Vec<usize> {
         let hidden_one =
             share_hidden_one(array::from_fn(get_member_point), pair.map(get_member_point));
@@ -232,11 +169,7 @@ impl Run {
             self.circuit.get_block_count() as usize,
             rng,
         ));
-        let secrets = ((0..self.input_shares[0].len()).map(Hidden::Input)).chain(
-            (0..self.proofs.len()).flat_map(|proof| {
-                (0..SHARING_COUNT).map(move |index| Hidden::Sharing { proof, index })
-            }),
-        );
+        let secrets = (0..self.input_shares[0].len()).map(Hidden::Input);
         change.extend(secrets.map(|hidden| (hidden, Fp::random(rng))));
         find_unmasked_steps(&view, &masked_views, &self.get_view(&change, hidden_one))
     }
@@ -244,8 +177,8 @@ impl Run {
 
 #[test]
 fn no_pair_of_members_or_guests_learns_an_input_or_the_output() {
-    for proven_value in [Fp::new(18_000_000), -Fp::ONE] {
-        let run = Run::with_every_gate(proven_value, |_, _| {});
+    for error in [Fp::ZERO, -Fp::ONE] {
+        let run = Run::with_every_gate(error, |_, _| {});
         // Indexes 5 and 6 stand for guests.
         for pair in list_pairs(5).chain([[0, 5], [4, 6], [5, 6]]) {
             assert_eq!(run.find_leaks(pair, None), [], "pair {pair:?}");
@@ -256,7 +189,7 @@ fn no_pair_of_members_or_guests_learns_an_input_or_the_output() {
 #[test]
 fn no_pair_learns_an_input_from_false_openings() {
     let rng = &mut ChaCha8Rng::seed_from_u64(3);
-    let honest_run = Run::with_every_gate(Fp::new(18_000_000), |_, _| {});
+    let honest_run = Run::with_every_gate(Fp::ZERO, |_, _| {});
     let changes: [fn(Fp, &mut ChaCha8Rng) -> Fp; 4] = [
         |value, _| value + Fp::ONE,
         |value, _| -value,
@@ -272,7 +205,7 @@ fn no_pair_learns_an_input_from_false_openings() {
         .chain(list_pairs(5).map(|pair| (0..6, pair)))
     {
         for (change, is_validity_forged) in changes.into_iter().zip([false, true, true, true]) {
-            let run = Run::with_every_gate(Fp::new(18_000_000), |round, values| {
+            let run = Run::with_every_gate(Fp::ZERO, |round, values| {
                 if rounds.contains(&round) {
                     values
                         .iter_mut()
@@ -367,21 +300,20 @@ fn a_factor_that_is_opened_as_zero_is_refused() {
 
 #[test]
 fn removing_a_mask_leaks_in_the_rounds_that_it_protects() {
-    let run = Run::with_every_gate(Fp::new(18_000_000), |_, _| {});
+    let run = Run::with_every_gate(Fp::ZERO, |_, _| {});
     assert_eq!(
         run.find_leaks([0, 3], Some(MaskKind::Block(BlockMask::Sign))),
         [0, 3]
     );
     assert_eq!(
         run.find_leaks([0, 3], Some(MaskKind::Block(BlockMask::Score))),
-        [1, 4, 7]
+        [1, 4]
     );
     assert_eq!(
         run.find_leaks([0, 3], Some(MaskKind::Block(BlockMask::Blinding))),
         [2, 5]
     );
     assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Output)), [6]);
-    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Slope)), [1]);
 }
 
 #[test]
@@ -395,7 +327,6 @@ fn multiplications_reveal_nothing() {
     let run = Run::new(
         builder.build(&[output]),
         &[3, 5, 7, 11, 13].map(Fp::new),
-        &[],
         |_, _| {},
     );
     for pair in list_pairs(5) {
@@ -410,7 +341,7 @@ fn the_public_legendre_symbol_does_not_depend_on_the_result() {
         let mut builder = CircuitBuilder::new();
         let wire = builder.add_input();
         (0..TEST_COUNT).for_each(|_| _ = builder.test_nonnegative(&[(1, wire)], 0));
-        let run = Run::new(builder.build(&[]), &[input], &[], |_, _| {});
+        let run = Run::new(builder.build(&[]), &[input], |_, _| {});
         let factors = &run.openings[2][run.circuit.locate_part(2, Part::BlindedFactors)];
         let mut symbols: Vec<Fp> = (0..TEST_COUNT)
             .map(|test| {

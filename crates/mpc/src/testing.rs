@@ -8,13 +8,11 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use rand::rngs::StdRng;
-use rand::{Rng, RngCore, SeedableRng};
+use rand::{RngCore, SeedableRng};
 
 use crate::circuit::Circuit;
 use crate::field::Fp;
 use crate::preprocessing::{BlockBatch, BlockRange, Generator, GeneratorConfig, SEAT_COUNT};
-use crate::range_proof::{self, VALUE_COUNT};
-use crate::seeded_sharing::{SEED_COUNT, Seed, list_seed_indexes};
 use crate::shamir::{self, MEMBER_COUNT, QUORUM_SIZE, get_member_point};
 use crate::simd::LEVEL;
 use crate::{Evaluator, Outcome};
@@ -140,22 +138,8 @@ pub fn share_inputs(inputs: &[Fp], rng: &mut impl RngCore) -> [Vec<Fp>; MEMBER_C
     array::from_fn(|member| sharings.iter().map(|shares| shares[member]).collect())
 }
 
-/// Appends each member's inputs of a range proof of `values` to its `input_shares`.
-pub fn append_proven_values(
-    input_shares: &mut [Vec<Fp>; MEMBER_COUNT],
-    values: [Fp; VALUE_COUNT],
-    rng: &mut impl RngCore,
-) {
-    let (seeds, context): ([Seed; SEED_COUNT], _) = rng.random();
-    let corrections = range_proof::prove_values(values.map(Fp::value), &seeds, &context);
-    for (member, shares) in input_shares.iter_mut().enumerate() {
-        let seeds = list_seed_indexes(member).map(|index| seeds[index]);
-        let inputs = range_proof::derive_inputs(member, &seeds, &context, &corrections);
-        shares.extend(*inputs);
-    }
-}
-
-/// Starts each member's evaluator on the blocks from `offset` of the concatenated `batches`.
+/// Starts each member's evaluator on the blocks from `offset` of the concatenated `batches`, without an
+/// external error.
 pub fn start_evaluators(
     circuit: &Arc<Circuit>,
     input_shares: &[Vec<Fp>; MEMBER_COUNT],
@@ -169,14 +153,16 @@ pub fn start_evaluators(
             .collect();
         let blocks = BlockRange::new(batches, offset, circuit.get_block_count() as usize)
             .expect("enough blocks");
-        Evaluator::new(
+        let mut evaluator = Evaluator::new(
             Arc::clone(circuit),
             input_shares[member].clone(),
             blocks,
             CHALLENGE,
             INPUT_DIGEST,
         )
-        .expect("matching inputs")
+        .expect("matching inputs");
+        evaluator.set_external_error(Fp::ZERO);
+        evaluator
     })
 }
 

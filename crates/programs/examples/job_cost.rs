@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .collect();
         policy.min_passed_scenarios = u32::try_from(scenario_count / 2)?;
     }
-    let circuit = Arc::new(loan::build_circuit(&policy, 1));
+    let circuit = Arc::new(loan::build_row_circuit(&policy));
     let block_count = circuit.get_block_count() as usize;
     let inputs = [650_000, 2_500_000, 48_000, 0, 1000, 18_000_000, 0, 120_000].map(Fp::new);
 
@@ -60,11 +60,6 @@ fn main() -> Result<(), Box<dyn Error>> {
 
         let start = Instant::now();
         let mut evaluators = start_evaluators(&circuit, &input_shares, &batches, offset);
-        std::hint::black_box(
-            evaluators
-                .each_ref()
-                .map(|evaluator| evaluator.get_consistency_share()),
-        );
         let outcome = finish_evaluation(&mut evaluators, [0, 1, 2]);
         drop(evaluators);
         online_time += start.elapsed();

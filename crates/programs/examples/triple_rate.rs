@@ -87,7 +87,7 @@ async fn run_seat(
 }
 
 fn verify_batches(seat_batches: &[Batches]) {
-    let circuit = Arc::new(loan::build_circuit(&loan::build_default_policy(), 1));
+    let circuit = Arc::new(loan::build_row_circuit(&loan::build_default_policy()));
     let inputs = [650_000, 2_500_000, 48_000, 0, 1000, 18_000_000, 0, 120_000].map(Fp::new);
     for index in seat_batches[0].keys() {
         let batch = array::from_fn(|seat| Arc::clone(&seat_batches[seat][index]));

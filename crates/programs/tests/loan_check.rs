@@ -4,8 +4,6 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bulwark_mpc::field::Fp;
-use bulwark_mpc::range_proof;
-use bulwark_mpc::shamir::Polynomial;
 use bulwark_mpc::testing::{
     LocalCommittee, finish_evaluation, generate_batches, open_round, reconstruct_round,
     start_evaluators,
@@ -17,6 +15,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const MASK: u64 = Fp::MODULUS - 3;
+/// Among the inputs, the proven values follow the application's amounts and the mask.
+const FIRST_PROVEN_INDEX: usize = loan::APPLICATION_AMOUNT_COUNT + 1;
 const QUORUMS: [[usize; 3]; 10] = [
     [0, 1, 2],
     [0, 1, 3],
@@ -72,7 +72,7 @@ fn get_inputs(amounts: &Amounts) -> Vec<Fp> {
 
 /// Starts a check on a range that begins inside one batch and spans several.
 fn start_check(policy: &LoanPolicy, amounts: &Amounts, rng: &mut ChaCha8Rng) -> [Evaluator; 5] {
-    let circuit = Arc::new(loan::build_circuit(policy, amounts.len() - 1));
+    let circuit = Arc::new(loan::build_row_circuit(policy));
     let batch_block_count = rng.random_range(7..150);
     let offset = rng.random_range(0..batch_block_count);
     let mut committee = LocalCommittee::new(rng.random(), batch_block_count);
@@ -90,7 +90,7 @@ fn start_check(policy: &LoanPolicy, amounts: &Amounts, rng: &mut ChaCha8Rng) -> 
 
 /// Returns the verdict of `application` and one `position`.
 fn evaluate_application(application: [u64; 4], position: [u64; 3]) -> Option<u64> {
-    let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 1));
+    let circuit = Arc::new(loan::build_row_circuit(&build_small_policy()));
     let batches = [generate_batches(10, circuit.get_block_count() as usize)];
     let inputs = Vec::from_iter(
         [&application[..], &[MASK], &position]
@@ -148,15 +148,9 @@ fn default_policy_consumes_just_over_50_000_triples() {
     // The block that supplies only two masks does not count toward the workload.
     let sign_test_triple_count = (loan::count_blocks(&policy) - 1) * BLOCK_TRIPLE_COUNT;
     assert_eq!(sign_test_triple_count, 50_224);
-    for contributor_count in [0, 1, 2, 60, MAX_CONTRIBUTOR_COUNT] {
-        let circuit = loan::build_circuit(&policy, contributor_count);
-        assert_eq!(circuit.get_block_count(), loan::count_blocks(&policy));
-        assert_eq!(
-            circuit.get_input_count(),
-            loan::count_inputs(contributor_count)
-        );
-        assert_eq!(circuit.get_round_count(), 7);
-    }
+    let circuit = loan::build_row_circuit(&policy);
+    assert_eq!(circuit.get_block_count(), loan::count_blocks(&policy));
+    assert_eq!(circuit.get_round_count(), 7);
 }
 
 #[test]
@@ -365,7 +359,7 @@ fn one_amount_out_of_range_among_the_most_contributors_is_invalid() {
 
 /// Evaluates a check of two positions after adding `changes` to the sharings of the inputs.
 fn evaluate_changed_inputs(application: [u64; 4], changes: &[(usize, i64)]) -> Outcome {
-    let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 2));
+    let circuit = Arc::new(loan::build_row_circuit(&build_small_policy()));
     let batches = [generate_batches(13, circuit.get_block_count() as usize)];
     let inputs = Vec::from_iter(application.into_iter().chain([5; 7]).map(Fp::new));
     let mut input_shares = share_loan_inputs(&inputs, &mut ChaCha8Rng::seed_from_u64(13));
@@ -379,22 +373,22 @@ fn evaluate_changed_inputs(application: [u64; 4], changes: &[(usize, i64)]) -> O
 }
 
 #[test]
-fn errors_of_proofs_and_of_the_application_do_not_cancel() {
-    // The two coordinates of a proof's claim precede those of its weight, which end its inputs.
-    let [first, second] = [1, 2].map(|count| loan::count_inputs(count) - 4);
+fn errors_of_flags_and_of_the_application_do_not_cancel() {
+    let flag_index = FIRST_PROVEN_INDEX + 3 * loan::APPLICATION_PROOF_COUNT + 3;
     let evaluate = |changes: &[(usize, i64)]| evaluate_changed_inputs([5, 5, 5, 0], changes);
     assert_ne!(evaluate(&[]), Outcome::Invalid);
-    for other in [first + 1, second, second + 1, 0, 1, 2, 3] {
+    assert_eq!(evaluate(&[(flag_index, 1)]), Outcome::Invalid);
+    for other in 0..loan::APPLICATION_AMOUNT_COUNT {
         assert_eq!(evaluate(&[(other, 1)]), Outcome::Invalid);
-        assert_eq!(evaluate(&[(first, 1), (other, -1)]), Outcome::Invalid);
-        assert_eq!(evaluate(&[(first, 1), (other, 1)]), Outcome::Invalid);
+        assert_eq!(evaluate(&[(flag_index, 1), (other, -1)]), Outcome::Invalid);
+        assert_eq!(evaluate(&[(flag_index, 1), (other, 1)]), Outcome::Invalid);
     }
 }
 
-/// Each case has valid proofs, and breaks only one of the five equations.
+/// Each case has valid proofs, and breaks only one equation.
 #[test]
 fn range_proofs_of_other_amounts_than_the_committed_ones_are_invalid() {
-    let fixed_rate_index = loan::VERDICT_MASK_INDEX + 1 + range_proof::INPUT_COUNT + 1;
+    let fixed_rate_index = FIRST_PROVEN_INDEX + 4;
     let cases: [&[(usize, i64)]; 5] = [
         &[(0, 1)],
         &[(1, 1), (fixed_rate_index, 1)],
@@ -412,11 +406,11 @@ fn range_proofs_of_other_amounts_than_the_committed_ones_are_invalid() {
 }
 
 /// Shifts each opened value before the validity by small, large and random errors. The true validity is
-/// then zero for all valid amounts or for none. Only the masked digits and the masked error affect it.
+/// then zero for all valid amounts or for none. Only the masked error affects it.
 #[test]
 fn no_error_in_an_opening_makes_validity_depend_on_an_amount() {
     let rng = &mut ChaCha8Rng::seed_from_u64(14);
-    let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 1));
+    let circuit = Arc::new(loan::build_row_circuit(&build_small_policy()));
     let batches = [generate_batches(14, circuit.get_block_count() as usize)];
     let all_shares = [
         [0; 8],
@@ -447,7 +441,7 @@ fn no_error_in_an_opening_makes_validity_depend_on_an_amount() {
                 *invalid_count += usize::from(!results[0]);
             }
         }
-        assert_eq!(invalid_counts, [0, 3 * 72, 0, 0, 1]);
+        assert_eq!(invalid_counts, [0, 0, 0, 0, 1]);
     }
 }
 
@@ -509,38 +503,6 @@ fn every_quorum_takes_over_from_every_round_with_the_same_transcript() {
                 evaluators[quorum[2]].get_openings(),
                 reference[0].get_openings()
             );
-        }
-    }
-}
-
-#[test]
-fn consistency_check_detects_any_share_off_the_polynomial() {
-    let mut rng = ChaCha8Rng::seed_from_u64(9);
-    let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 1));
-    let batches = [generate_batches(9, circuit.get_block_count() as usize)];
-    let honest_shares = share_loan_inputs(&get_inputs(&[[5; 3]; 2]), &mut rng);
-    let count_consistent_quorums = |input_shares: &[Vec<Fp>; 5]| {
-        let shares = start_evaluators(&circuit, input_shares, &batches, 0)
-            .map(|evaluator| evaluator.get_consistency_share());
-        let polynomials = QUORUMS.map(|quorum| {
-            Polynomial::interpolate(quorum.map(|member| (member, shares[member]))).unwrap()
-        });
-        polynomials
-            .iter()
-            .filter(|polynomial| {
-                (0..5).all(|member| polynomial.get_share(member) == shares[member])
-            })
-            .count()
-    };
-    assert_eq!(count_consistent_quorums(&honest_shares), 10);
-    for member in 0..5 {
-        for input in 0..circuit.get_input_count() {
-            let mut input_shares = honest_shares.clone();
-            input_shares[member][input] += Fp::ONE;
-            assert_eq!(count_consistent_quorums(&input_shares), 0);
-            // Errors that cancel in a plain sum are detected too.
-            input_shares[member][(input + 1) % circuit.get_input_count()] -= Fp::ONE;
-            assert_eq!(count_consistent_quorums(&input_shares), 0);
         }
     }
 }

@@ -80,9 +80,7 @@ impl Fixture {
     }
 
     fn start_members(&self, shares: &[Vec<Fp>; 5], blocks: [Arc<BlockBatch>; 5]) -> [Evaluator; 5] {
-        let mut evaluators = start_evaluators(&self.circuit, shares, &[blocks], 0);
-        (evaluators.iter_mut()).for_each(|evaluator| evaluator.set_external_error(Fp::ZERO));
-        evaluators
+        start_evaluators(&self.circuit, shares, &[blocks], 0)
     }
 
     fn evaluate_inputs(&self, inputs: &RowInputs<Fp>) -> Option<u64> {

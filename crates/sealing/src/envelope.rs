@@ -1,10 +1,8 @@
-//! What an application and a position have in common: a preamble, and digests that bind them to a job.
+//! What all inputs have in common: a preamble, and digests that bind them to their rows.
 
 use bulwark_types::{
     batch::InputKind,
-    book::BookClaim,
     ids::{Digest, compute_joined_sha256},
-    job::JobHeader,
 };
 
 const ENVELOPE_VERSION: u8 = 4;
@@ -24,19 +22,11 @@ pub(crate) fn parse_preamble(bytes: &[u8]) -> Option<(&Nonce, &[u8])> {
     bytes.strip_prefix(&[ENVELOPE_VERSION])?.split_first_chunk()
 }
 
-/// Binds every pad, seed and MAC to the job and the kind of input. Their keys bind them to the bank.
+/// Binds every pad, seed and MAC to the rows and the kind of input. Their keys bind them to the bank.
 #[derive(Clone, Copy)]
 pub(crate) struct Binding(pub(crate) [u8; 32]);
 
 impl Binding {
-    pub(crate) fn for_application(header: &JobHeader) -> Self {
-        let fields = header.encode_as_released();
-        Self(blake3::derive_key(
-            "bulwark v4 application binding",
-            &fields,
-        ))
-    }
-
     /// `header_digest` is that of the header of exactly the input's rows.
     pub(crate) fn for_batch(header_digest: &Digest, kind: InputKind) -> Self {
         let label: &[u8] = match kind {
@@ -44,28 +34,6 @@ impl Binding {
             InputKind::Applications => b"bulwark v6 applications binding",
         };
         Self(compute_joined_sha256([label, &header_digest.0]).0)
-    }
-
-    /// No range proof of an application can pass as the submitter's position.
-    pub(crate) fn for_range_proof(header: &JobHeader) -> Self {
-        let fields = header.encode_as_released();
-        Self(blake3::derive_key(
-            "bulwark v4 range proof binding",
-            &fields,
-        ))
-    }
-
-    /// A position is sealed before the missing contributors are known.
-    pub(crate) fn for_position(header: &JobHeader) -> Self {
-        let fields = header.get_requested_header().encode_as_released();
-        Self(blake3::derive_key("bulwark v4 position binding", &fields))
-    }
-
-    /// Also binds a position to the book that it claims to be from, so no submitter changes or removes that.
-    pub(super) fn with_claim(self, claim: Option<BookClaim>) -> Self {
-        claim.map_or(self, |claim| {
-            Self(blake3::keyed_hash(&self.0, &claim.encode_prefix()).into())
-        })
     }
 
     /// Returns the SHA-256 of the binding and `bytes`.

@@ -1,4 +1,4 @@
-//! Sealed inputs: a bank's values, shared for each candidate and encrypted to each worker.
+//! Sealed inputs: a bank's values, shared for one group and encrypted to each of its members.
 //!
 //! A bank's key and a worker's sealing key, both in the topology, agree on the symmetric keys of that
 //! pair. Both sides cache them, so an input costs no public-key operation. Each input has a random
@@ -7,12 +7,10 @@
 //! An operator holds its own worker's keys, and could replace that worker's shares. That breaks
 //! every other member's MAC, and any three members include one whose keys two operators lack.
 
-mod application;
 mod batch_input;
 mod borrower_cipher;
 mod envelope;
 mod evaluation;
-mod position;
 mod request_cipher;
 mod row_application;
 mod row_plaintext;
@@ -32,13 +30,12 @@ pub use self::{
     evaluation::{
         Circuits, LeaseEvaluation, MemberContext, RoundMessage, RoundShares, RowError, RowState,
     },
-    position::trim_job,
     request_cipher::{RequestSecrets, decrypt_request, decrypt_row_request, encrypt_request},
     row_plaintext::DecryptError,
     sealer::{SealError, Sealer},
     seed_exchange::{SeedExchange, SeedMessage},
     seed_table::{SeedTables, compute_table_id},
-    unsealer::{InputShares, UnsealError, Unsealer},
+    unsealer::{UnsealError, Unsealer},
 };
 
 /// Amounts in a position.

@@ -5,38 +5,26 @@ mod batch;
 use std::{array, collections::BTreeMap};
 
 use bulwark_mpc::seeded_sharing::{OWN_SEED_COUNT, SEED_COUNT, Seed};
-use bulwark_programs::loan;
-use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::{
-    VALUE_COUNT,
-    application::{CandidateShares, encode_application},
-    envelope::Binding,
-    position::{append_section, get_section_length},
     seed_prefix::SeedSource,
     seed_table::{MasterSeed, compute_table_digest, shorten_digest},
     share_keys::{KeyContext, ShareKeys},
 };
 use bulwark_types::{
     GROUP_SIZE,
-    application::Application,
     batch::MAX_ROW_COUNT,
-    book::BookClaim,
     ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId, WorkerId},
-    job::{JobHeader, SealedInput},
     keys::{AgreementKey, RootSecret},
     topology::Topology,
 };
 
-/// A job's candidates are not groups to which a bank may seal its shares.
+/// Why a bank cannot seal an input.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SealError {
-    /// The header does not name one or two distinct candidates.
-    #[error("a job must have one or two distinct candidate groups")]
-    InvalidCandidates,
-    /// The bank's topology does not have the group in the job's shard.
-    #[error("candidate group {0} is not in the job's shard in this bank's topology")]
+    /// The bank's topology does not have the group in the batch's shard.
+    #[error("group {0} is not in the batch's shard in this bank's topology")]
     UnknownGroup(GroupId),
     /// A batch has no row or too many, or the caller's values are not one for each row.
     #[error("a batch must have 1 to {MAX_ROW_COUNT} rows, and one value for each")]
@@ -112,142 +100,6 @@ impl Sealer {
     /// Returns the key with which workers authenticate this sealer's inputs.
     pub fn get_verifying_key(&self) -> PublicKey {
         self.verifying_key
-    }
-
-    /// Seals `application` and the job's verdict masks, both shared with keys that derive from the
-    /// bank's `secret`, and the application's range proofs. Workers accept only the application to which
-    /// `header` commits. `get_table_id` is as for [`Self::seal_position`].
-    pub fn seal_application(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        application: &Application,
-        secret: &RootSecret,
-        get_table_id: impl Fn(GroupId) -> Option<SeedTableId>,
-        rng: &mut impl CryptoRng,
-    ) -> Result<SealedInput, SealError> {
-        let request_key = secret.derive_request_key(header);
-        let verdict_key = secret.derive_verdict_key(header);
-        let table_ids = self.prepare_keys(topology, header, get_table_id)?;
-        let binding = Binding::for_range_proof(header);
-        let [first, second, _] = loan::list_proven_values(application.list_amounts());
-        let range_proofs = [first, second].map(|values| {
-            self.seal_sections(&table_ids, &binding, values, rng, &|_, seed| seed)
-                .0
-        });
-        let candidates = Vec::from_iter(header.candidates.iter().map(|&group| CandidateShares {
-            member_keys: &self.groups[&group].share_keys,
-            amounts: request_key.share_amounts(application, group),
-            masks: array::from_fn(|attempt| verdict_key.derive_mask(group, attempt as u8)),
-        }));
-        Ok(encode_application(
-            &Binding::for_application(header),
-            &candidates,
-            &range_proofs.concat(),
-            rng,
-        ))
-    }
-
-    /// Seals `[balance, variable_rate_balance, monthly_payment]` with a range proof. Neither the
-    /// length nor the time depends on `values`, even if they are out of range.
-    ///
-    /// `get_table_id` returns the seed table that a group has reported. Unless this bank has derived the
-    /// same one, the position carries the group's seeds. A wrong answer can fail the job, and reveals nothing.
-    pub fn seal_position(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        values: [u64; VALUE_COUNT],
-        get_table_id: impl Fn(GroupId) -> Option<SeedTableId>,
-        rng: &mut impl CryptoRng,
-    ) -> Result<SealedInput, SealError> {
-        self.seal_position_with_claim(topology, header, values, None, get_table_id, rng)
-    }
-
-    /// Like [`Self::seal_position`], and names the book from which `values` are.
-    pub fn seal_position_with_claim(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        values: [u64; VALUE_COUNT],
-        claim: Option<BookClaim>,
-        get_table_id: impl Fn(GroupId) -> Option<SeedTableId>,
-        rng: &mut impl CryptoRng,
-    ) -> Result<SealedInput, SealError> {
-        let table_ids = self.prepare_keys(topology, header, get_table_id)?;
-        let binding = Binding::for_position(header).with_claim(claim);
-        let sections = self.seal_sections(&table_ids, &binding, values, rng, &|_, seed| seed);
-        Ok(match claim {
-            Some(claim) => SealedInput([&claim.encode_prefix(), &sections.0[..]].concat().into()),
-            None => sections,
-        })
-    }
-
-    /// Seals a position, and sends each member `deal_seed(member, seed)` for each seed that is not its own.
-    pub fn seal_position_with_seeds(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        values: [u64; VALUE_COUNT],
-        rng: &mut impl CryptoRng,
-        deal_seed: impl Fn(usize, Seed) -> Seed,
-    ) -> Result<SealedInput, SealError> {
-        let table_ids = self.prepare_keys(topology, header, |_| None)?;
-        let binding = Binding::for_position(header);
-        Ok(self.seal_sections(&table_ids, &binding, values, rng, &deal_seed))
-    }
-
-    /// Seals one section for each candidate in `table_ids`, which [`Self::prepare_keys`] returned.
-    fn seal_sections(
-        &self,
-        table_ids: &[(GroupId, Option<SeedTableId>)],
-        binding: &Binding,
-        values: [u64; VALUE_COUNT],
-        rng: &mut impl CryptoRng,
-        deal_seed: &dyn Fn(usize, Seed) -> Seed,
-    ) -> SealedInput {
-        let mut envelope = Vec::with_capacity(table_ids.len() * get_section_length(true));
-        for (group, reported_id) in table_ids {
-            let keys = &self.groups[group];
-            let source = keys.select_source(*reported_id, deal_seed);
-            let nonce = rng.random();
-            append_section(
-                &mut envelope,
-                &keys.share_keys,
-                source,
-                binding,
-                &nonce,
-                values,
-            );
-        }
-        SealedInput(envelope.into())
-    }
-
-    /// Validates the header's candidates, makes `self.groups` ready for them, and returns each with
-    /// its reported table.
-    fn prepare_keys(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        get_table_id: impl Fn(GroupId) -> Option<SeedTableId>,
-    ) -> Result<Vec<(GroupId, Option<SeedTableId>)>, SealError> {
-        // A repeated candidate would use one pad twice.
-        match header.candidates[..] {
-            [_] => {}
-            [first, second] if first != second => {}
-            _ => return Err(SealError::InvalidCandidates),
-        }
-        let table_ids = Vec::from_iter(
-            header
-                .candidates
-                .iter()
-                .map(|&group| (group, get_table_id(group))),
-        );
-        let shard = topology.get_job_shard(header.job_id);
-        for &(group, reported_id) in &table_ids {
-            self.prepare_group(topology, shard, group, reported_id)?;
-        }
-        Ok(table_ids)
     }
 
     /// Returns the keys of `group`, which must be in `shard`, with the table `reported_id` if it can be derived.

@@ -7,6 +7,7 @@ mod group;
 
 use std::collections::BTreeMap;
 
+use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use rand::CryptoRng;
 
 pub use self::{
@@ -14,16 +15,18 @@ pub use self::{
     dishonest::SectionChange,
     group::TestMember,
 };
-use crate::{SealError, Sealer, SeedExchange, VALUE_COUNT};
+use crate::{Sealer, SeedExchange};
 use bulwark_types::{
     GROUP_SIZE,
     ids::{BankId, Digest, GroupId, JobId, NodeId, SeedTableId, WorkerId},
-    job::{Job, JobHeader},
+    job::{JobHeader, Outcome},
     keys::RootSecret,
     policy::Policy,
-    testing::{BORROWER_ID, build_application, build_subject, generate_topology},
+    salted_shares::{SaltedShares, combine_digests},
+    testing::{build_subject, generate_topology},
     time::Timestamp,
     topology::Topology,
+    verdict::VerdictKey,
 };
 
 /// A topology of one shard, whose endpoints are placeholders.
@@ -34,7 +37,7 @@ pub struct TestCluster {
     pub secrets: BTreeMap<NodeId, RootSecret>,
     /// The sealer of every bank.
     pub sealers: BTreeMap<BankId, Sealer>,
-    /// The tables that [`Self::seal_job`] takes as reported. Other groups get their seeds in each position.
+    /// The tables that [`Self::seal_batch`] takes as reported. Other groups get their seeds in each input.
     pub table_ids: BTreeMap<GroupId, SeedTableId>,
 }
 
@@ -53,6 +56,17 @@ pub fn deliver_seed_requests(
                 exchanges[usize::from(member)].handle_message(peer, seeds, rng);
             }
         }
+    }
+}
+
+/// Returns what `group` signs in `attempt` if its circuit adds `verdict_bits` to the mask of `key`.
+pub fn build_success(key: &VerdictKey, group: GroupId, attempt: u8, verdict_bits: u64) -> Outcome {
+    let sharing = &key.derive_mask(group, attempt).sharing;
+    let mask = Polynomial::interpolate([0, 1, 2].map(|member| (member, sharing[member].shares[0])));
+    Outcome::Succeeded {
+        masked_verdict: (mask.expect("the members differ").get_secret() + Fp::new(verdict_bits))
+            .value(),
+        mask_commitment: combine_digests(sharing.iter().map(SaltedShares::compute_digest)),
     }
 }
 
@@ -122,52 +136,5 @@ impl TestCluster {
             candidates: self.topology.groups.keys().copied().take(2).collect(),
             subject: Some(build_subject(policy).into()),
         }
-    }
-
-    /// Commits `header` to `application`, and seals that and one of `positions` for each of the header's contributors.
-    ///
-    /// # Panics
-    /// If the header names a bank that the cluster does not have.
-    pub fn seal_job(
-        &mut self,
-        mut header: JobHeader,
-        policy: &Policy,
-        application: impl AsRef<[u64]>,
-        positions: &[[u64; VALUE_COUNT]],
-        rng: &mut impl CryptoRng,
-    ) -> Result<Job, SealError> {
-        const UNKNOWN_BANK: &str = "the header names banks of the cluster";
-        let secret = &self.secrets[&NodeId::Agent(header.submitter.into())];
-        let application = build_application(application.as_ref());
-        header.subject = Some(secret.derive_request_key(&header).build_subject(
-            policy.get_id(),
-            BORROWER_ID,
-            &application,
-            &header.candidates,
-        ));
-        let sealer = self.sealers.get_mut(&header.submitter).expect(UNKNOWN_BANK);
-        let get_table_id = |group| self.table_ids.get(&group).copied();
-        let application = sealer.seal_application(
-            &self.topology,
-            &header,
-            &application,
-            secret,
-            get_table_id,
-            rng,
-        )?;
-        let contributions = (header.contributors.iter().zip(positions))
-            .map(|(bank, &position)| {
-                self.sealers
-                    .get_mut(bank)
-                    .expect(UNKNOWN_BANK)
-                    .seal_position(&self.topology, &header, position, get_table_id, rng)
-            })
-            .collect::<Result<_, _>>()?;
-        Ok(Job {
-            block_count: policy.count_blocks(),
-            header,
-            application,
-            contributions,
-        })
     }
 }

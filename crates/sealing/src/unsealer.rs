@@ -2,33 +2,23 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bulwark_mpc::{
-    field::Fp,
-    range_proof,
-    seeded_sharing::{MEMBER_SEED_COUNT, Seed},
-};
-use bulwark_programs::loan;
+use bulwark_mpc::seeded_sharing::{MEMBER_SEED_COUNT, Seed};
 use zeroize::Zeroizing;
 
 use super::{
-    application::ApplicationView,
     envelope::Binding,
-    position::Section,
     seed_prefix::SeedPrefix,
     seed_table::SeedTables,
     share_keys::{KeyContext, ShareKeys},
 };
 use bulwark_types::{
     ids::{BankId, Digest, PublicKey, WorkerId},
-    job::Job,
     keys::{AgreementKey, RootSecret},
     record::ClusterRecord,
-    salted_shares::combine_digests,
     topology::Topology,
-    verdict::INCOMPLETE_OFFSET,
 };
 
-/// Why a worker has no shares of a job's inputs.
+/// Why a worker has no shares of an input.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum UnsealError {
     /// The input is malformed, its MAC is wrong, or a share of the application
@@ -46,19 +36,6 @@ pub enum UnsealError {
     /// The input is authentic, and sealed for a seed table that this worker has lost.
     #[error("the input of {0} needs a seed table that this worker lacks")]
     MissingTable(BankId),
-}
-
-/// One member's shares of a job's inputs.
-pub struct InputShares {
-    /// In the input order of the loan circuit.
-    pub shares: Zeroizing<Vec<Fp>>,
-    /// The digest of every input's body, which determines the shares of all members.
-    pub input_digest: Digest,
-    /// The receipt's commitment to the lease's verdict mask.
-    pub mask_commitment: Digest,
-    /// Whether all members that can unseal the job hold shares of the same amounts, digits and proofs,
-    /// because every position uses a seed table. The application has its degree proof.
-    pub is_consistent: bool,
 }
 
 /// The parts of an input from which a member gets its seeds.
@@ -101,110 +78,6 @@ impl Unsealer {
     /// Takes the revisions at which `record` retires banks' keys.
     pub fn set_record(&mut self, record: &ClusterRecord) {
         self.key_retirements.clone_from(&record.key_retirements);
-    }
-
-    /// Returns this worker's shares of all inputs of `job`, with the verdict mask of `attempt`.
-    pub fn unseal_job(
-        &mut self,
-        topology: &Topology,
-        tables: &SeedTables,
-        job: &Job,
-        attempt: u8,
-    ) -> Result<InputShares, UnsealError> {
-        self.unseal_leased_job(topology, tables, job, attempt, u64::MAX)
-    }
-
-    /// Like [`Self::unseal_job`], and accepts the keys that were retired after `admission_revision`.
-    pub fn unseal_leased_job(
-        &mut self,
-        topology: &Topology,
-        tables: &SeedTables,
-        job: &Job,
-        attempt: u8,
-        admission_revision: u64,
-    ) -> Result<InputShares, UnsealError> {
-        let header = &job.header;
-        let invalid = UnsealError::Invalid(header.submitter);
-        if job.contributions.len() != header.contributors.len() {
-            return Err(invalid);
-        }
-        let member = usize::from(self.worker.member);
-        let candidate_index = (header.candidates.iter())
-            .position(|&group| group == self.worker.group)
-            .ok_or(invalid)?;
-        let candidate_count = header.candidates.len();
-
-        let view =
-            ApplicationView::parse(&job.application.0, candidate_count, candidate_index, member)
-                .ok_or(invalid)?;
-        let binding = Binding::for_application(header);
-        let body_digest = binding.compute_digest(view.body);
-        let keys = self.select_share_keys(
-            topology,
-            header.submitter,
-            &body_digest,
-            view.mac,
-            admission_revision,
-        )?;
-        // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
-        let plaintext = (view.decrypt_shares(keys, &binding))
-            .ok_or(UnsealError::Unreadable(header.submitter))?;
-        if !keys.is_valid_mac(&body_digest, view.mac) {
-            return Err(invalid);
-        }
-        let mut digests = vec![body_digest];
-        let subject = header.get_valid_subject().map_err(|_| invalid)?;
-        if view.compute_application_commitment() != subject.application_commitment {
-            return Err(invalid);
-        }
-        let amounts = view.read_amounts(&plaintext, &binding).ok_or(invalid)?;
-        let (mask, mask_commitment) = view.read_mask(&plaintext, attempt.into()).ok_or(invalid)?;
-        let mut shares = Zeroizing::new(Vec::with_capacity(loan::count_inputs(
-            header.contributors.len(),
-        )));
-        shares.extend(*amounts);
-        // Adding a constant to every share adds it to the masked verdict.
-        let offset = Fp::new(u64::from(!subject.is_complete()) * INCOMPLETE_OFFSET);
-        shares.push(mask + offset);
-
-        let bindings = [
-            Binding::for_range_proof(header),
-            Binding::for_position(header),
-        ];
-        let range_proofs = (view.range_proofs).map(|proof| (header.submitter, proof, bindings[0]));
-        let positions = (header.contributors.iter().zip(&job.contributions))
-            .map(|(&bank, input)| (bank, input.split_claim()))
-            .map(|(bank, (claim, sections))| (bank, sections, bindings[1].with_claim(claim)));
-        let mut is_consistent = true;
-        for (bank, envelope, binding) in range_proofs.into_iter().chain(positions) {
-            let invalid = UnsealError::Invalid(bank);
-            let section = Section::find(envelope, candidate_index).ok_or(invalid)?;
-            let body_digest = binding.compute_digest(section.get_body());
-            let request = SeedRequest {
-                bank,
-                binding: &binding,
-                prefix: section.prefix,
-                body_digest,
-                mac: section.get_mac(member),
-            };
-            let MemberSeeds { seeds, context, .. } =
-                self.read_seeds(topology, tables, admission_revision, request)?;
-            is_consistent &= section.prefix.table_id.is_some();
-            digests.push(body_digest);
-            let corrections = section.read_corrections().ok_or(invalid)?;
-            shares.extend(*range_proof::derive_inputs(
-                member,
-                &seeds,
-                &context.0,
-                &corrections,
-            ));
-        }
-        Ok(InputShares {
-            shares,
-            input_digest: combine_digests(digests),
-            mask_commitment,
-            is_consistent,
-        })
     }
 
     /// Authenticates an input, and returns this member's seeds.

@@ -2,14 +2,15 @@
 #![allow(clippy::unwrap_used)]
 
 use bulwark_sealing::{
-    Sealer, SeedTables, UnsealError, Unsealer, compute_table_id, testing::TestCluster,
+    LeaseEvaluation, RowError, RowState, Sealer, UnsealError,
+    testing::{TestCheck, TestCluster},
 };
 use bulwark_types::{
-    ids::{BankId, GroupId, JobId, NodeId, WorkerId},
+    ids::{BankId, GroupId, JobId, NodeId},
     keys::RootSecret,
-    policy::{Policy, PolicyFile},
+    policy::{Policy, PolicyFile, PolicySet},
     time::Timestamp,
-    topology::Rotation,
+    topology::{Rotation, Topology},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -94,26 +95,51 @@ fn workers_read_both_keys_of_a_bank_only_during_the_rotation() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let mut cluster = TestCluster::new(6, 2, rng);
     let policy = Policy::new(PolicyFile::default()).unwrap();
-    let header = cluster.build_header(JOB_ID, &policy, Timestamp(5000), 2);
-    let bank: BankId = header.contributors[1];
-    let old_job = (cluster.seal_job(header, &policy, [1; 4], &[[1; 3]; 2], rng)).unwrap();
-    let [_, secret] = rotate_secret(&cluster.secrets[&NodeId::Agent(bank.into())], rng);
-    let mut topology = cluster.topology.clone();
-    // The groups report the table of the former key, which the new one must not use.
-    let get_table_id = |group| Some(compute_table_id(&topology, group));
-    let mut new_job = old_job.clone();
-    new_job.contributions[1] = Sealer::new(bank, &secret)
-        .seal_position(&topology, &old_job.header, [1; 3], get_table_id, rng)
-        .unwrap();
-
-    let worker = WorkerId {
-        group: GroupId(0),
-        member: 2,
+    let mut policies = PolicySet::default();
+    policies.insert(policy.clone()).unwrap();
+    let [_, _, mut member, ..] = cluster.build_members(GroupId(0), &policies.into(), rng);
+    let bank = BankId(1);
+    let checks = [TestCheck {
+        job_id: JOB_ID,
+        submitter: BankId(0),
+        deadline: Timestamp(5000),
+        application: [1; 4],
+        positions: vec![(bank, [1; 3])],
+        is_consortium_wide: false,
+    }];
+    let seal_batch = |cluster: &mut TestCluster| {
+        cluster.seal_batch(
+            GroupId(0),
+            &policy,
+            &checks,
+            Default::default(),
+            0,
+            &mut rng.clone(),
+        )
     };
-    let mut unsealer = Unsealer::new(worker, &cluster.secrets[&NodeId::Worker(worker)]);
-    let mut list_errors = |topology: &_| {
-        [&old_job, &new_job]
-            .map(|job| (unsealer.unseal_job(topology, &SeedTables::default(), job, 0)).err())
+    let table_ids = std::mem::take(&mut cluster.table_ids);
+    let old_batch = seal_batch(&mut cluster);
+    let [_, secret] = rotate_secret(
+        &cluster.secrets[&NodeId::Agent(bank.into())],
+        &mut ChaCha8Rng::seed_from_u64(2),
+    );
+    // The group reports the table of the former key, which the new one must not use.
+    cluster.table_ids = table_ids;
+    cluster.sealers.insert(bank, Sealer::new(bank, &secret));
+    let new_batch = seal_batch(&mut cluster);
+
+    let mut topology = cluster.topology.clone();
+    let mut list_errors = |topology: &Topology| {
+        member.topology = topology.clone();
+        [&old_batch, &new_batch].map(|(lease, inputs)| {
+            let mut evaluation = LeaseEvaluation::new(member.worker, lease.clone().into());
+            member.read_inputs(&mut evaluation, inputs);
+            match evaluation.get_row_state(0) {
+                RowState::Ready => None,
+                RowState::Blocked(RowError::Input(error)) => Some(error),
+                state => panic!("the row is {state:?}"),
+            }
+        })
     };
     let refusal = Some(UnsealError::Unreadable(bank));
     assert_eq!(list_errors(&topology), [None, refusal]);

@@ -6,10 +6,8 @@ mod generation;
 mod key_file;
 mod key_share;
 mod manager;
-mod nonces;
 mod repair;
 mod share_sum;
-mod signer;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod versions;
@@ -23,15 +21,13 @@ pub use crate::{
     key_file::check_key_file_version,
     key_share::KeyShare,
     manager::{KeyAction, KeyManager, KeyMessage},
-    nonces::{Commitment, Nonces},
     share_sum::add_shares,
-    signer::{SignatureShare, SigningSession},
 };
 
 /// A signing, key generation or repair step failed.
 #[derive(Debug, thiserror::Error)]
 pub enum SigningError {
-    /// The FROST library rejected a value. For a wrong signature share it names the signer.
+    /// The FROST library rejected a value.
     #[error("FROST: {0}")]
     Frost(#[from] frost_ed25519::Error),
     /// A member index is not below the group size.

@@ -2,7 +2,10 @@
 #![allow(clippy::unwrap_used)]
 
 use bulwark_messages::ledger_api::GroupKey;
-use bulwark_signing::{KeyAction, KeyManager, KeyMessage, Nonces, SigningError, SigningSession};
+use bulwark_signing::{
+    BatchCommitment, BatchNonces, KeyAction, KeyManager, KeyMessage, PartialSignature,
+    SigningError, add_shares, testing::sign_message,
+};
 use bulwark_types::{keys::is_valid_signature, wire};
 use frost_ed25519::{
     VerifyingKey,
@@ -155,10 +158,10 @@ impl TestGroup {
             .collect()
     }
 
-    fn draw_nonces(&mut self, signers: [u8; 3]) -> [(u8, Nonces); 3] {
+    fn draw_nonces(&mut self, signers: [u8; 3]) -> [(u8, (BatchNonces, BatchCommitment)); 3] {
         signers.map(|member| {
             let share = self.managers[usize::from(member)].get_key_share().unwrap();
-            (member, share.generate_nonces(&mut self.rng))
+            (member, share.generate_batch_nonces(1, &mut self.rng))
         })
     }
 
@@ -167,34 +170,23 @@ impl TestGroup {
         self.assert_nonces_sign(nonces);
     }
 
-    fn assert_nonces_sign(&self, nonces: [(u8, Nonces); 3]) {
-        let get_share = |member: u8| self.managers[usize::from(member)].get_key_share().unwrap();
-        let signers = nonces.each_ref().map(|(member, _)| *member);
-        let commitments = nonces
-            .each_ref()
-            .map(|(member, nonces)| (*member, nonces.get_commitment()));
-        let mut shares = nonces.map(|(member, nonces)| {
-            let session =
-                SigningSession::new(get_share(member), b"message", &commitments, Some(&nonces))
-                    .unwrap();
-            (member, session.sign(get_share(member), nonces).unwrap())
-        });
-        let session =
-            SigningSession::new(get_share(signers[0]), b"message", &commitments, None).unwrap();
-        let signature = session.aggregate(get_share(signers[0]), &shares).unwrap();
-        assert!(is_valid_signature(
-            &self.registered_key.as_ref().unwrap().public_key,
-            b"message",
-            &signature
-        ));
+    fn is_valid_sum(&self, parts: &[PartialSignature]) -> bool {
+        let shares = Vec::from_iter(parts.iter().map(|part| part.share));
+        let signature = add_shares(parts[0].group_commitment, &shares).unwrap();
+        let key = &self.registered_key.as_ref().unwrap().public_key;
+        is_valid_signature(key, b"message", &signature)
+    }
 
-        assert!(
-            session
-                .aggregate(get_share(signers[0]), &shares[..2])
-                .is_err()
-        );
-        shares[2].1 = shares[1].1;
-        assert!(session.aggregate(get_share(signers[0]), &shares).is_err());
+    fn assert_nonces_sign(&self, nonces: [(u8, (BatchNonces, BatchCommitment)); 3]) {
+        let commitments =
+            (nonces.each_ref()).map(|(member, (_, commitment))| (*member, commitment.clone()));
+        let parts = nonces.map(|(member, (nonces, _))| {
+            let key = self.managers[usize::from(member)].get_key_share().unwrap();
+            sign_message((member, key), nonces, &commitments, b"message").unwrap()
+        });
+        assert!(self.is_valid_sum(&parts));
+        assert!(!self.is_valid_sum(&parts[..2]));
+        assert!(!self.is_valid_sum(&[parts[0], parts[1], parts[1]]));
     }
 }
 
@@ -295,30 +287,30 @@ fn an_old_share_and_two_new_ones_do_not_sign() {
 
     // The holder of the old share is not shown the others' version, so it signs with its own.
     let mut nonces = group.draw_nonces([0, 1, 2]);
-    nonces[0].1 = old_share.generate_nonces(&mut group.rng);
+    nonces[0].1 = old_share.generate_batch_nonces(1, &mut group.rng);
     let commitments =
-        (nonces.each_ref()).map(|(member, nonces)| (*member, nonces.get_commitment()));
-    let own_version = wire::encode(&commitments[0].1).slice(64..);
-    let relabelled_commitments = commitments.map(|(member, commitment)| {
-        let bytes = [&wire::encode(&commitment)[..64], &own_version].concat();
-        (member, wire::decode(&bytes).unwrap())
+        (nonces.each_ref()).map(|(member, (_, commitment))| (*member, commitment.clone()));
+    let relabelled_commitments = commitments.clone().map(|(member, commitment)| {
+        let mut relabelled = commitments[0].1.clone();
+        relabelled.points = commitment.points;
+        (member, relabelled)
     });
-    let get_new_share = |member: u8| group.managers[usize::from(member)].get_key_share().unwrap();
-    let shares = nonces.map(|(member, nonces)| {
+    let parts = nonces.map(|(member, (nonces, _))| {
         let (key, commitments) = match member {
             0 => (&old_share, &relabelled_commitments),
-            _ => (get_new_share(member), &commitments),
+            _ => (
+                group.managers[usize::from(member)].get_key_share().unwrap(),
+                &commitments,
+            ),
         };
-        let session = SigningSession::new(key, b"message", commitments, None).unwrap();
-        (member, session.sign(key, nonces).unwrap())
+        sign_message((member, key), nonces, commitments, b"message").unwrap()
     });
-    let session = SigningSession::new(get_new_share(1), b"message", &commitments, None).unwrap();
-    assert!(matches!(
-        session.aggregate(get_new_share(1), &shares),
-        Err(SigningError::Frost(
-            frost_ed25519::Error::InvalidSignatureShare { .. }
-        ))
-    ));
+    assert!(
+        parts
+            .iter()
+            .all(|part| part.group_commitment == parts[0].group_commitment)
+    );
+    assert!(!group.is_valid_sum(&parts));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use bulwark_messages::ledger_api::GroupKey;
-use bulwark_signing::{KeyManager, SigningSession};
+use bulwark_signing::{KeyManager, add_shares, testing::sign_message};
 use bulwark_types::{
     ids::{BankId, Digest, GroupId, JobId},
     job::{JobHeader, Outcome, SignedResult},
@@ -52,19 +52,19 @@ fn stored_key_shares_reproduce_the_stored_receipt() {
     let message = build_signing_input(&header, group, attempt, &outcome);
 
     let rng = &mut ChaCha8Rng::seed_from_u64(NONCE_SEED);
-    let signers = (keys.each_ref()).map(|(member, key)| (*member, key, key.generate_nonces(rng)));
+    let nonces =
+        (keys.each_ref()).map(|(member, key)| (*member, key, key.generate_batch_nonces(1, rng)));
     let commitments =
-        (signers.each_ref()).map(|(member, _, nonces)| (*member, nonces.get_commitment()));
-    let (_, aggregator_key) = &keys[0];
-    let session =
-        SigningSession::new(aggregator_key, message.as_bytes(), &commitments, None).unwrap();
-    let shares = signers.map(|(member, key, nonces)| (member, session.sign(key, nonces).unwrap()));
+        (nonces.each_ref()).map(|(member, _, (_, commitment))| (*member, commitment.clone()));
+    let parts = nonces.map(|(member, key, (nonces, _))| {
+        sign_message((member, key), nonces, &commitments, message.as_bytes()).unwrap()
+    });
     let result = SignedResult {
         verdict_nonce: None,
         group,
         attempt,
         outcome,
-        signature: session.aggregate(aggregator_key, &shares).unwrap(),
+        signature: add_shares(parts[0].group_commitment, &parts.map(|part| part.share)).unwrap(),
     };
 
     assert_eq!(result.build_receipt(&header), RECEIPT);

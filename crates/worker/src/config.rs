@@ -20,7 +20,7 @@ pub struct WorkerConfig {
     pub renewal_interval: Duration,
     /// The time, beyond the network's delay, after which an unfinished lease gets another plan.
     pub plan_timeout: Duration,
-    /// The most leases that the group evaluates at once, besides those that wait for the network.
+    /// The `max_lease_count` of each offer.
     pub max_lease_count: u32,
     /// The blocks in one generated batch.
     pub batch_block_count: u32,

@@ -1,7 +1,7 @@
 //! One member of a worker group. [`Worker`] is the protocol, without sockets, disk or clock.
 //!
 //! Every member generates blocks and evaluates leases on request. One member also coordinates: it
-//! talks to the ledger, plans the stock and names the three members that evaluate each lease.
+//! talks to the ledger, plans the stock and names other members for the rows that a first plan leaves unfinished.
 //! Safety never depends on there being only one coordinator.
 //! `docs/workers.md` describes the protocol.
 
@@ -19,7 +19,6 @@ mod liveness;
 mod member;
 mod member_set;
 pub mod message;
-mod participant;
 mod runtime;
 mod seats;
 mod seeds;

@@ -4,15 +4,14 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bulwark_messages::{
     batch_api::MemberMessage,
-    ledger_api::{GroupRecord, GroupRequest, GroupResponse, PolledLeases},
+    ledger_api::{GroupRecord, GroupRequest, GroupResponse},
 };
-use bulwark_sealing::{SeedExchange, Unsealer, trim_job};
+use bulwark_sealing::{SeedExchange, Unsealer};
 use bulwark_signing::{KeyAction, KeyManager, KeyShare};
 use bulwark_types::{
     GROUP_SIZE,
     batch::BatchInput,
     ids::{Digest, NodeId, WorkerId},
-    job::Lease,
     policy::PolicySet,
     record::ClusterRecord,
     topology::Topology,
@@ -25,15 +24,13 @@ use crate::{
     block_store::BlockStore,
     clock::RunningClock,
     context::Context,
-    coordinator::{Coordinator, build_probe_read},
+    coordinator::Coordinator,
     election::Election,
     liveness::Liveness,
     member::{Environment, Member},
     message::{
-        Answer, BatchMessage, GuestStatus, Heartbeat, Leadership, Measurements, MemberState, Plan,
-        Retention,
+        BatchMessage, GuestStatus, Heartbeat, Leadership, Measurements, MemberState, Retention,
     },
-    participant::{Participant, send_answer},
     seats::Seats,
     seeds::Seeds,
     utilization::Utilization,
@@ -59,7 +56,6 @@ pub struct Worker {
     seats: Seats,
     seeds: Seeds,
     member: Member,
-    participant: Participant,
     coordinator: Option<Coordinator>,
     /// The newest term that this boot has coordinated. No term is coordinated twice.
     coordinated_term: u64,
@@ -128,8 +124,7 @@ impl Worker {
             store: BlockStore::default(),
             seats: Seats::default(),
             seeds,
-            member: Member::new(Unsealer::new(id, &secret), policies.clone()),
-            participant: Participant::new(Unsealer::new(id, &secret), policies),
+            member: Member::new(Unsealer::new(id, &secret), policies),
             coordinator: None,
             coordinated_term: 0,
             probe_read: None,
@@ -179,38 +174,20 @@ impl Worker {
         match (response, &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
             // The next term withdraws all stock from before the recovery.
-            (
-                GroupResponse::BatchLeases(PolledLeases { recovery_id, .. })
-                | GroupResponse::Leases(PolledLeases { recovery_id, .. }),
-                _,
-            ) if recovery_id != self.context.recovery_id => self.coordinator = None,
+            (GroupResponse::BatchLeases(polled), _)
+                if polled.recovery_id != self.context.recovery_id =>
+            {
+                self.coordinator = None
+            }
             (GroupResponse::BatchLeases(polled), Some(coordinator)) => {
                 (polled.leases.iter())
                     .for_each(|entry| self.store.record_lease(entry.lease.blocks));
-                coordinator.handle_batch_leases(&mut self.context, call, polled)
-            }
-            (GroupResponse::Leases(polled), Some(coordinator)) => {
-                (polled.leases.iter()).for_each(|lease| self.store.record_lease(lease.blocks));
                 coordinator.handle_leases(&mut self.context, call, polled)
             }
-            (GroupResponse::UpcomingJobs(jobs), Some(coordinator)) => {
-                coordinator.handle_upcoming_jobs(&mut self.context, call, jobs)
+            (GroupResponse::Reported { live_rows, .. }, Some(coordinator)) => {
+                coordinator.handle_reported(&self.context, call, &live_rows)
             }
-            (GroupResponse::Inputs(digest, job), Some(coordinator)) => {
-                if job.build_manifest().compute_digest() == digest {
-                    coordinator.handle_inputs(digest, trim_job(&job, self.context.id.group).into())
-                } else {
-                    tracing::warn!(%digest, "ignored a fetched job that has another digest");
-                }
-            }
-            (
-                GroupResponse::Reported {
-                    lost_tokens,
-                    live_rows,
-                },
-                Some(coordinator),
-            ) => coordinator.handle_reported(&self.context, call, &lost_tokens, &live_rows),
-            (GroupResponse::SharesReceived, _) | (_, None) => {}
+            _ => {}
         }
     }
 
@@ -278,13 +255,11 @@ impl Worker {
     /// Replaces the cluster record.
     pub fn set_record(&mut self, record: &ClusterRecord) {
         self.member.set_record(record);
-        self.participant.set_record(record);
     }
 
     /// Replaces the approved policies.
     pub fn set_policies(&mut self, policies: Arc<PolicySet>) {
-        self.member.set_policies(policies.clone());
-        self.participant.set_policies(policies);
+        self.member.set_policies(policies);
     }
 
     /// Announces that the worker leaves, so that the others take over its roles.
@@ -324,7 +299,7 @@ impl Worker {
             utilization: self.utilization.get_mean(),
             was_stocked: self.was_stocked,
             guest_seat_count: self.seats.count_guest_seats(&self.context),
-            session_count: self.member.count_sessions() + self.participant.count_sessions(),
+            session_count: self.member.count_sessions(),
             unleased_input_byte_count: self.member.count_unleased_input_bytes(),
             counters: self.context.counters,
         }
@@ -427,25 +402,8 @@ impl Worker {
                 let (own_member, mut environment) = self.borrow_member();
                 own_member.handle_peer_message(&mut environment, member, id, message);
             }
-            Message::Start(lease, plan) => self.start_plan(member, lease, plan),
-            Message::Shares(token, shares) => {
-                self.store.record_lease(shares.blocks);
-                if let Some(key) = self.keys.get_key_share() {
-                    (self.participant).handle_shares(context, key, member, token, shares);
-                }
-            }
-            Message::Answer(token, answer) => {
-                if matches!(answer, Answer::Abstention(reason) if reason.is_finding()) {
-                    self.participant.record_finding(context, member, token);
-                }
-                if let (Some(coordinator), Some(key)) =
-                    (&mut self.coordinator, self.keys.get_key_share())
-                {
-                    coordinator.handle_answer(context, key, member, token, answer);
-                }
-            }
-            Message::ProbeRequest { id, inputs } => {
-                self.probe_read = Some((context.call_ledger(build_probe_read(inputs)), member, id));
+            Message::ProbeRequest { id } => {
+                self.probe_read = Some((context.call_ledger(GroupRequest::GetGroup), member, id));
             }
             Message::ProbeResponse { id } => {
                 if let Some(coordinator) = &mut self.coordinator {
@@ -453,25 +411,6 @@ impl Worker {
                 }
             }
             _ => tracing::warn!(member, "ignored a message that a member may not send"),
-        }
-    }
-
-    fn start_plan(&mut self, coordinator: u8, lease: Arc<Lease>, plan: Plan) {
-        let (context, key, token) = (&mut self.context, self.keys.get_key_share(), lease.token);
-        self.store.record_lease(lease.blocks);
-        if lease.group == context.id.group
-            && let Err(reason) = (self.participant).start_plan(
-                context,
-                &mut self.store,
-                self.seeds.exchange.get_tables(),
-                key,
-                self.liveness.get_live_members(),
-                coordinator,
-                lease,
-                plan,
-            )
-        {
-            send_answer(context, coordinator, token, Answer::Abstention(reason));
         }
     }
 
@@ -491,15 +430,13 @@ impl Worker {
     }
 
     fn apply_retention(&mut self, retention: &Retention) {
-        self.member.drop_sessions(&retention.batch_tokens);
+        self.member.drop_sessions(&retention.tokens);
         for &(epoch, floor) in &retention.floors {
             for batch in self.store.raise_floor(epoch, floor) {
                 (self.seats.spare_batches).insert_batch(self.context.get_now(), batch);
             }
         }
         (self.seats).stop_generators(self.context.id.group, retention.first_epochs);
-        self.participant
-            .drop_sessions(&self.context, &retention.tokens);
     }
 
     fn observe_leadership(&mut self, leadership: Leadership) {

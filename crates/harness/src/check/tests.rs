@@ -5,11 +5,9 @@ use bulwark_messages::{
     document::{DocumentState, FeeState},
     ledger_api::{Account, JobRecord, JobState},
 };
-use bulwark_mpc::{field::Fp, shamir::Polynomial};
-use bulwark_programs::loan::VERDICT_MASK_INDEX;
-use bulwark_sealing::{Unsealer, testing::TestCluster};
+use bulwark_sealing::testing::{TestCluster, build_success};
 use bulwark_types::{
-    ids::{GroupId, JobId, NodeId, PublicKey, WorkerId},
+    ids::{GroupId, JobId, NodeId, PublicKey},
     job::{FailureReason, Outcome, SignedResult},
     policy::{Policy, PolicyFile},
     receipt::build_signing_input,
@@ -128,30 +126,15 @@ impl Fixture {
         })
     }
 
-    /// Recovers the job's verdict mask from three members' shares, and signs `verdict_bits` under it.
+    /// Signs `verdict_bits` under the job's verdict mask.
     fn build_success(&mut self, verdict_bits: u64, decided_ms: u64) -> JobDocument {
-        let (cluster, rng) = (&mut self.cluster, &mut ChaCha8Rng::seed_from_u64(2));
-        let policy = Policy::new(PolicyFile::default()).unwrap();
-        let job = cluster
-            .seal_job(self.record.header.clone(), &policy, [0; 3], &[[0; 3]], rng)
-            .unwrap();
-        let inputs = [0, 1, 2].map(|member| {
-            let worker = WorkerId {
-                group: GROUP,
-                member,
-            };
-            let mut unsealer = Unsealer::new(worker, &cluster.secrets[&NodeId::Worker(worker)]);
-            unsealer
-                .unseal_job(&cluster.topology, &Default::default(), &job, 0)
-                .unwrap()
-        });
-        let mask_shares =
-            [0, 1, 2].map(|member| (member, inputs[member].shares[VERDICT_MASK_INDEX]));
-        let mask = Polynomial::interpolate(mask_shares).unwrap().get_secret();
-        let outcome = Outcome::Succeeded {
-            masked_verdict: (mask + Fp::new(verdict_bits)).value(),
-            mask_commitment: inputs[0].mask_commitment,
-        };
+        let secret = &self.cluster.secrets[&NodeId::Agent(BANK.into())];
+        let outcome = build_success(
+            &secret.derive_verdict_key(&self.record.header),
+            GROUP,
+            0,
+            verdict_bits,
+        );
         self.sign_outcome(outcome, decided_ms)
     }
 

@@ -9,7 +9,7 @@ use crate::field::{Fp, raise_to_mersenne_power};
 use crate::shamir::Polynomial;
 use crate::simd::LEVEL;
 use crate::testing::{
-    LocalCommittee, append_proven_values, finish_evaluation, list_levels, run_at_each_level,
+    LocalCommittee, finish_evaluation, list_levels, run_at_each_level, share_inputs,
     start_evaluators,
 };
 use crate::{Outcome, circuit::CircuitBuilder};
@@ -134,13 +134,12 @@ fn a_zero_square_fails_the_batch() {
 fn every_instruction_set_gives_the_same_transcript() {
     let rng = &mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1);
     let mut builder = CircuitBuilder::new();
-    let [value, ..] = builder.add_proven_values();
+    let value = builder.add_input();
     let results =
         Vec::from_iter((0..300).map(|limit| builder.test_nonnegative(&[(-1, value)], limit)));
     let output = builder.sum(&results);
     let circuit = Arc::new(builder.build(&[output]));
-    let mut input_shares = Default::default();
-    append_proven_values(&mut input_shares, [100, 0, 0].map(Fp::new), rng);
+    let input_shares = share_inputs(&[Fp::new(100)], rng);
     let get_transcript = |level| {
         LEVEL.set(level);
         let mut committee = LocalCommittee::new(1, 191);

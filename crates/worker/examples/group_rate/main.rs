@@ -8,7 +8,6 @@
 #[path = "../../tests/support/ledger.rs"]
 mod ledger;
 mod members;
-mod single_jobs;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,7 +21,7 @@ use bulwark_sealing::testing::{TestCheck, TestCluster};
 use bulwark_transport::{Channel, Incoming, Network, Responder, testing::TestNetwork};
 use bulwark_types::{
     ids::{BankId, GroupId, JobId, NodeId},
-    job::{Job, Outcome},
+    job::Outcome,
     policy::{Policy, PolicyFile, PolicySet},
     time::Timestamp,
     wire,
@@ -35,7 +34,6 @@ use rand_chacha::ChaCha8Rng;
 use self::{
     ledger::{Batch, LEADER, Ledger},
     members::Member,
-    single_jobs::SingleJobs,
 };
 
 #[global_allocator]
@@ -59,9 +57,6 @@ struct Arguments {
     /// Checks in one batch
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=64))]
     row_count: u8,
-    /// Lease each check alone, with inputs that the ledger stores
-    #[arg(long, conflicts_with = "row_count")]
-    single_jobs: bool,
     /// Checks per second, in batches with Poisson arrivals. By default the group is saturated
     #[arg(long)]
     rate: Option<f64>,
@@ -70,15 +65,9 @@ struct Arguments {
     open_count: usize,
 }
 
-enum Submission {
-    Batch(Batch),
-    SingleJob(Job),
-}
-
 /// The replicas and the agents.
 struct Shard {
     ledger: Ledger<Responder>,
-    single_jobs: SingleJobs,
     links: TestNetwork,
     networks: BTreeMap<NodeId, Network>,
     origin: Instant,
@@ -97,13 +86,7 @@ impl Shard {
         let response = match wire::decode(&incoming.payload)? {
             LedgerRequest::Group(request) => {
                 let now = self.origin.elapsed();
-                (self.single_jobs).handle_request(
-                    &mut self.ledger,
-                    now,
-                    worker,
-                    responder,
-                    request,
-                );
+                self.ledger.handle_request(now, worker, responder, request);
                 return Ok(());
             }
             LedgerRequest::WatchLeader { known_term: 0, .. } => leader,
@@ -126,7 +109,6 @@ impl Shard {
 
     async fn send_outputs(&mut self) -> Result<()> {
         self.ledger.handle_time(self.origin.elapsed());
-        (self.single_jobs).answer_polls(&mut self.ledger, self.origin.elapsed());
         let mut has_unsent_inputs = false;
         for (sender, worker, message) in std::mem::take(&mut self.ledger.member_messages) {
             // As a vote would, this lets the inputs leave before their lease.
@@ -164,31 +146,6 @@ fn build_check(bank_count: u16, deadline: Timestamp, rng: &mut impl Rng) -> Test
     }
 }
 
-fn seal_checks(
-    arguments: &Arguments,
-    cluster: &mut TestCluster,
-    policy: &Policy,
-    checks: &[TestCheck],
-    rng: &mut ChaCha8Rng,
-) -> Result<Submission> {
-    if !arguments.single_jobs {
-        let (lease, inputs) = cluster.seal_batch(GROUP, policy, checks, Default::default(), 0, rng);
-        return Ok(Submission::Batch(Batch { lease, inputs }));
-    }
-    let check = &checks[0];
-    let mut header =
-        cluster.build_header(check.job_id, policy, check.deadline, arguments.bank_count);
-    header.submitter = check.submitter;
-    let positions = Vec::from_iter(check.positions.iter().map(|entry| entry.1));
-    Ok(Submission::SingleJob(cluster.seal_job(
-        header,
-        policy,
-        check.application,
-        &positions,
-        rng,
-    )?))
-}
-
 fn check_verdict(
     cluster: &TestCluster,
     ledger: &Ledger<Responder>,
@@ -212,10 +169,10 @@ fn check_verdict(
         bail!("the outcome is {:?}", result.outcome);
     };
     let secret = &cluster.secrets[&NodeId::Agent(check.submitter.into())];
-    let key = match result.verdict_nonce {
-        Some(nonce) => secret.derive_batch_verdict_key(header, nonce),
-        None => secret.derive_verdict_key(header),
-    };
+    let key = secret.derive_batch_verdict_key(
+        header,
+        result.verdict_nonce.context("the result has no nonce")?,
+    );
     let verdict = key.unmask_verdict(
         GROUP,
         result.attempt,
@@ -243,7 +200,7 @@ async fn run_jobs(
     arguments: &Arguments,
     shard: &mut Shard,
     members: &[Member],
-    mut submissions: VecDeque<(usize, Submission)>,
+    mut submissions: VecDeque<(usize, Batch)>,
     rng: &mut impl Rng,
 ) -> Result<(Vec<Duration>, Vec<Sample>)> {
     let mut calls = stream::SelectAll::new();
@@ -278,20 +235,14 @@ async fn run_jobs(
         while let Some(time) = next_arrival_time.as_mut().filter(|time| **time <= now)
             && (arguments.rate.is_some()
                 || arrival_times.len() - result_count < arguments.open_count)
-            && let Some((row_count, submission)) = submissions.pop_front()
+            && let Some((row_count, batch)) = submissions.pop_front()
         {
             let arrival_time = arguments.rate.map_or(now, |rate| {
                 let seconds = -(1.0 - rng.random::<f64>()).ln() * row_count as f64 / rate;
                 std::mem::replace(time, *time + Duration::from_secs_f64(seconds))
             });
             arrival_times.resize(arrival_times.len() + row_count, arrival_time);
-            match submission {
-                Submission::Batch(batch) => shard.ledger.queued_batches.push(batch),
-                Submission::SingleJob(job) => {
-                    let command = shard.single_jobs.build_command(&shard.ledger, job);
-                    shard.ledger.append_entry(now, &[command]);
-                }
-            }
+            shard.ledger.queued_batches.push(batch);
         }
         if samples.len()
             < usize::from(result_count >= job_count / 5) + usize::from(submissions.is_empty())
@@ -324,23 +275,16 @@ fn main() -> Result<()> {
         (0..arguments.job_count)
             .map(|index| build_check(arguments.bank_count, deadline.add_ms(index.into()), rng)),
     );
-    let row_count = if arguments.single_jobs {
-        1
-    } else {
-        arguments.row_count
-    };
-    let submissions = (checks.chunks(row_count.into()))
+    let submissions = (checks.chunks(arguments.row_count.into()))
         .map(|checks| {
-            Ok((
-                checks.len(),
-                seal_checks(&arguments, &mut cluster, &policy, checks, rng)?,
-            ))
+            let (lease, inputs) =
+                cluster.seal_batch(GROUP, &policy, checks, Default::default(), 0, rng);
+            (checks.len(), Batch { lease, inputs })
         })
-        .collect::<Result<_>>()?;
+        .collect();
 
     let mut shard = Shard {
         ledger: Ledger::new(wall_origin),
-        single_jobs: SingleJobs::default(),
         links: TestNetwork::new(cluster.topology.clone()),
         networks: BTreeMap::new(),
         origin,

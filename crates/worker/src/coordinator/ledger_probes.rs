@@ -1,18 +1,17 @@
 //! Finds out whether the ledger is slow for the coordinator alone.
 //!
-//! While a report or a fetch is overdue, the coordinator and the other members make the same read at
-//! the same time. A ledger that is slow or down for all, or inputs that are lost, make nobody late.
+//! While a report is overdue, the coordinator and the other members make the same read at
+//! the same time. A ledger that is slow or down for all makes nobody late.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bulwark_messages::ledger_api::GroupRequest;
-use bulwark_types::job::InputLocation;
 
 use crate::{
     LedgerCall, MemberSet, Message, context::Context, lateness::is_late, liveness::Liveness,
 };
 
-/// A request without a response for this long is overdue. A job needs three requests in sequence.
+/// A request without a response for this long is overdue.
 const MAX_REQUEST_AGE: Duration = Duration::from_millis(200);
 /// The margin of [`is_late`] for probes.
 const LATENESS_MARGIN: Duration = Duration::from_millis(100);
@@ -21,11 +20,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// This many consecutive late probes outlast a retransmission timeout.
 const MAX_LATE_PROBE_COUNT: u32 = 3;
 const MAX_PENDING_REPORT_COUNT: usize = 64;
-
-/// Returns the read of a probe for `inputs`.
-pub(crate) fn build_probe_read(inputs: Option<InputLocation>) -> GroupRequest {
-    inputs.map_or(GroupRequest::GetGroup, GroupRequest::FetchInputs)
-}
 
 /// A read of the coordinator that the ledger has not answered.
 struct Probe {
@@ -78,13 +72,8 @@ impl LedgerProbes {
         }
     }
 
-    /// Judges the running probe, and starts one if `oldest_fetch`, with its start time, or a report is overdue.
-    pub(super) fn update_probe(
-        &mut self,
-        context: &mut Context,
-        liveness: &Liveness,
-        oldest_fetch: Option<(Duration, InputLocation)>,
-    ) {
+    /// Judges the running probe, and starts one if a report is overdue.
+    pub(super) fn update_probe(&mut self, context: &mut Context, liveness: &Liveness) {
         let now = context.get_now();
         let (age, margin) = (
             now - self.start_time,
@@ -105,19 +94,15 @@ impl LedgerProbes {
         }
         let report_age =
             (self.pending_reports.front()).map_or(Duration::ZERO, |report| now - report.1);
-        // Congested replicas delay reports too, and then get no further fetches.
-        let inputs = oldest_fetch.and_then(|(start_time, inputs)| {
-            is_late(now - start_time, report_age, MAX_REQUEST_AGE).then_some(inputs)
-        });
-        if now < self.next_probe_time || (inputs.is_none() && report_age < MAX_REQUEST_AGE) {
+        if now < self.next_probe_time || report_age < MAX_REQUEST_AGE {
             return;
         }
-        tracing::debug!(?report_age, is_fetch = inputs.is_some(), "started a probe");
-        let call = context.call_ledger(build_probe_read(inputs));
+        tracing::debug!(?report_age, "started a probe");
+        let call = context.call_ledger(GroupRequest::GetGroup);
         for member in
             (liveness.get_live_members() - MemberSet::from_member(context.id.member)).iter()
         {
-            context.send_to_member(member, Message::ProbeRequest { id: call.0, inputs });
+            context.send_to_member(member, Message::ProbeRequest { id: call.0 });
         }
         (self.start_time, self.next_probe_time) = (now, now + PROBE_INTERVAL);
         self.running = Some(Probe {

@@ -5,9 +5,6 @@ mod batch_run;
 mod committee;
 mod epoch;
 mod guests;
-mod inputs;
-mod lease_run;
-mod leases;
 mod ledger_probes;
 mod pacer;
 mod plan_schedule;
@@ -18,24 +15,20 @@ mod row_signatures;
 mod slow_members;
 mod stock;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bulwark_messages::ledger_api::{
     GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer, PolledLeases,
 };
-use bulwark_signing::KeyShare;
 use bulwark_types::{
     batch::{CommittedLease, RowSet},
-    ids::{Digest, EpochId, FencingToken, WorkerId},
-    job::{BlockRange, InputLocation, Job, Lease},
+    ids::{EpochId, FencingToken, WorkerId},
+    job::BlockRange,
 };
 
-pub(crate) use self::ledger_probes::build_probe_read;
 use self::{
     batch_leases::BatchLeases,
     committee::Committee,
-    inputs::Fetches,
-    leases::{Leases, count_lease_slots},
     ledger_probes::LedgerProbes,
     planner::Planner,
     polls::{Polls, count_extra_polls},
@@ -46,7 +39,7 @@ use crate::{
     LedgerCall, MemberSet,
     context::Context,
     liveness::Liveness,
-    message::{Answer, GuestStatus, LeaseId, LiveTokens, MemberState, Retention, RowAnswer},
+    message::{GuestStatus, LeaseId, MemberState, Retention, RowAnswer},
 };
 
 /// The interval of reading the group's record, which shows leases that ended before they were polled.
@@ -56,18 +49,8 @@ const FAILOVER_ROUND_TRIP_COUNT: u32 = 4;
 
 pub(crate) struct Coordinator {
     term: u64,
-    batches: BatchLeases,
-    batch_polls: Polls<CommittedLease>,
-    leases: Leases,
-    fetches: Fetches,
-    /// The highest token that a poll has returned.
-    last_token: FencingToken,
-    /// Live leases of the newest group record that no poll has returned yet.
-    unpolled_leases: Vec<(FencingToken, BlockRange)>,
-    /// Polled leases that the newest group record lacks. The record can precede their grant, so one
-    /// renewal shows whether they have ended.
-    unlisted_tokens: Vec<FencingToken>,
-    polls: Polls<Lease<InputLocation>>,
+    leases: BatchLeases,
+    polls: Polls,
     probes: LedgerProbes,
     /// In monotonic time, since leases expire while this process is starved.
     next_renewal_time: Duration,
@@ -88,14 +71,8 @@ impl Coordinator {
         let now = context.get_now();
         Self {
             term,
-            batches: BatchLeases::default(),
-            batch_polls: Polls::new(),
-            leases: Leases::default(),
-            fetches: Fetches::default(),
-            last_token: FencingToken::default(),
-            unpolled_leases: Vec::new(),
-            unlisted_tokens: Vec::new(),
-            polls: Polls::new(),
+            leases: BatchLeases::default(),
+            polls: Polls::default(),
             probes: LedgerProbes::default(),
             next_renewal_time: Duration::ZERO,
             next_record_time: now + RECORD_INTERVAL,
@@ -158,17 +135,6 @@ impl Coordinator {
         self.committee.guests.record_status(context, worker, status);
     }
 
-    pub(crate) fn handle_answer(
-        &mut self,
-        context: &mut Context,
-        key: &KeyShare,
-        member: u8,
-        token: FencingToken,
-        answer: Answer,
-    ) {
-        (self.leases).record_answer(context, key, member, token, answer);
-    }
-
     pub(crate) fn handle_row_answer(
         &mut self,
         context: &mut Context,
@@ -176,7 +142,7 @@ impl Coordinator {
         id: LeaseId,
         answer: RowAnswer,
     ) {
-        self.batches.record_answer(context, member, id, answer);
+        self.leases.record_answer(context, member, id, answer);
     }
 
     /// Takes a message of the generator of `epoch` as a sign that its batches are moving.
@@ -191,37 +157,7 @@ impl Coordinator {
 
     pub(crate) fn handle_record(&mut self, record: GroupRecord) {
         self.stock.record_group(&record);
-        self.batches.record_group(&record);
-        let live_tokens = BTreeSet::from_iter(record.live_leases.iter().map(|entry| entry.0));
-        self.unlisted_tokens = (self.leases.list_ranges().chain(self.fetches.list_ranges()))
-            .map(|entry| entry.0)
-            .filter(|token| !live_tokens.contains(token))
-            .collect();
-        self.unpolled_leases = record.live_leases;
-        self.unpolled_leases
-            .retain(|(token, _)| *token > self.last_token);
-    }
-
-    /// Accepts the `polled` leases unless the previous response is missing.
-    pub(crate) fn handle_batch_leases(
-        &mut self,
-        context: &mut Context,
-        call: LedgerCall,
-        polled: PolledLeases<CommittedLease>,
-    ) {
-        if !self.batch_polls.record_response(call) {
-            return;
-        }
-        self.ledger_response_time = context.get_now();
-        for committed in
-            (self.batch_polls).order_leases(call, polled, self.batches.get_last_token())
-        {
-            let (blocks, policies) = (committed.lease.blocks, &committed.lease.header.policies);
-            let block_count = policies.iter().map(|policy| policy.block_count).min();
-            self.stock.record_lease(blocks, block_count.unwrap_or(1));
-            self.committee.pacer.record_lease(context.get_now(), blocks);
-            self.batches.insert_lease(context, self.term, committed);
-        }
+        self.leases.record_group(&record);
     }
 
     /// Accepts the `polled` leases unless the previous response is missing.
@@ -229,41 +165,18 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         call: LedgerCall,
-        polled: PolledLeases,
+        polled: PolledLeases<CommittedLease>,
     ) {
         if !self.polls.record_response(call) {
             return;
         }
         self.ledger_response_time = context.get_now();
-        for lease in self.polls.order_leases(call, polled, self.last_token) {
-            self.last_token = lease.token;
-            let block_count = lease.blocks.end.saturating_sub(lease.blocks.start);
-            self.stock.record_lease(lease.blocks, block_count);
-            (self.committee.pacer).record_lease(context.get_now(), lease.blocks);
-            if let Some(lease) = self.fetches.record_lease(context, lease) {
-                self.leases.insert(self.term, lease);
-            }
-        }
-        self.unpolled_leases
-            .retain(|(token, _)| *token > self.last_token);
-    }
-
-    pub(crate) fn handle_upcoming_jobs(
-        &mut self,
-        context: &mut Context,
-        call: LedgerCall,
-        jobs: Vec<InputLocation>,
-    ) {
-        self.polls.record_response(call);
-        self.ledger_response_time = context.get_now();
-        for inputs in jobs {
-            self.fetches.start_fetch(context, inputs);
-        }
-    }
-
-    pub(crate) fn handle_inputs(&mut self, digest: Digest, job: Arc<Job>) {
-        if let Some(lease) = self.fetches.record_job(digest, job) {
-            self.leases.insert(self.term, lease);
+        for committed in (self.polls).order_leases(call, polled, self.leases.get_last_token()) {
+            let (blocks, policies) = (committed.lease.blocks, &committed.lease.header.policies);
+            let block_count = policies.iter().map(|policy| policy.block_count).min();
+            self.stock.record_lease(blocks, block_count.unwrap_or(1));
+            self.committee.pacer.record_lease(context.get_now(), blocks);
+            self.leases.insert_lease(context, self.term, committed);
         }
     }
 
@@ -271,35 +184,23 @@ impl Coordinator {
         &mut self,
         context: &Context,
         call: LedgerCall,
-        lost_tokens: &[FencingToken],
         live_rows: &[(FencingToken, RowSet)],
     ) {
         self.ledger_response_time = context.get_now();
         self.is_stocked |= self.stocked_report.is_some_and(|report| call >= report);
         self.probes.record_acknowledgement(call);
-        self.batches.record_live_rows(call, live_rows);
-        self.leases.remove_ended(call, lost_tokens);
-        self.fetches.remove_lost(lost_tokens);
+        self.leases.record_live_rows(call, live_rows);
     }
 
     pub(crate) fn build_retention(&self, now: Duration) -> Retention {
-        let polled_ranges = self.leases.list_ranges().chain(self.fetches.list_ranges());
-        let live_ranges = (polled_ranges.clone())
-            .chain(self.unpolled_leases.iter().copied())
-            .map(|entry| entry.1)
-            .chain(self.batches.list_ranges());
         Retention {
             // A floor would drop the blocks of the missing leases, which lie below those of later ones.
-            floors: match self.batch_polls.has_missing_leases() || self.polls.has_missing_leases() {
+            floors: match self.polls.has_missing_leases() {
                 true => Vec::new(),
-                false => self.stock.list_floors(now, live_ranges),
+                false => self.stock.list_floors(now, self.leases.list_ranges()),
             },
             first_epochs: self.committee.list_first_epochs(),
-            batch_tokens: self.batches.list_live_tokens(),
-            tokens: LiveTokens {
-                last_token: self.last_token,
-                tokens: polled_ranges.map(|entry| entry.0).collect(),
-            },
+            tokens: self.leases.list_live_tokens(),
         }
     }
 
@@ -307,27 +208,16 @@ impl Coordinator {
         let signers = liveness
             .get_staying_members()
             .filter(|member| liveness.get_heartbeat(member).state.has_key);
-        self.batches.update_plans(context, liveness);
-        (self.batches.list_lost_epochs()).for_each(|epoch| self.stock.record_lost_lease(epoch));
         self.leases.update_plans(context, liveness);
         (self.leases.list_lost_epochs()).for_each(|epoch| self.stock.record_lost_lease(epoch));
         let round_trip = liveness.get_quorum_round_trip();
         let min_round_trip = liveness.get_min_round_trip();
-        self.fetches.check_timeouts(context);
-        (self.probes).update_probe(context, liveness, self.fetches.find_oldest_fetch());
-        self.batch_polls.send_polls(
+        self.probes.update_probe(context, liveness);
+        self.polls.send_polls(
             context,
             self.term,
-            self.batches.get_last_token(),
-            count_extra_polls(self.batches.count_leases(), min_round_trip),
-            round_trip,
-        );
-        let extra_poll_count = count_extra_polls(self.leases.list_ranges().count(), min_round_trip);
-        (self.polls).send_polls(
-            context,
-            self.term,
-            self.last_token,
-            extra_poll_count,
+            self.leases.get_last_token(),
+            count_extra_polls(self.leases.count_leases(), min_round_trip),
             round_trip,
         );
         if context
@@ -351,12 +241,11 @@ impl Coordinator {
             true => Offer {
                 member_masks: self.suggest_members(context, liveness, &assessment.ranges),
                 ranges: assessment.ranges,
-                max_lease_count: count_lease_slots(&context.config, min_round_trip)
-                    + self.fetches.count_idle_leases(),
+                max_lease_count: context.config.max_lease_count,
             },
             false => Offer::default(),
         };
-        let last_token = self.batches.get_last_token().max(self.last_token);
+        let last_token = self.leases.get_last_token();
         let is_stocked = !offer.ranges.is_empty()
             && (assessment.missing_block_count == 0 || last_token > FencingToken::default());
         if is_stocked && self.stocked_report.is_none() {
@@ -418,7 +307,6 @@ impl Coordinator {
             .clock
             .check_monotonic_interval(&mut self.next_renewal_time, context.config.renewal_interval);
         if !is_periodic
-            && !self.batches.has_unreported_conclusion()
             && !self.leases.has_unreported_conclusion()
             && !self.is_offer_urgent(context, &offer)
         {
@@ -439,27 +327,18 @@ impl Coordinator {
                     .all(|member| get_table_id(member) == Some(id))
             }),
         };
-        let mut report = GroupReport {
+        let report = GroupReport {
             term: self.term,
             sequence: self.report_sequence,
             completions: Vec::new(),
             releases: Vec::new(),
             renewals: Vec::new(),
             batches: self
-                .batches
+                .leases
                 .build_report(is_periodic, live_members.is_quorum()),
             offer,
             health,
         };
-        // Without a quorum the leases must expire, so that the other candidate gets the jobs.
-        if is_periodic && live_members.is_quorum() {
-            let mut tokens = BTreeSet::from_iter(self.unlisted_tokens.drain(..));
-            tokens.extend(self.leases.list_renewals());
-            tokens.extend(self.fetches.list_renewals());
-            report.renewals = Vec::from_iter(tokens);
-        }
-        self.leases
-            .add_conclusions(&mut report, context.get_next_call(), is_periodic);
         let call = context.call_ledger(GroupRequest::Report(report));
         self.probes.record_report(call, context.get_now());
     }

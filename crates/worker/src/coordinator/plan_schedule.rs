@@ -12,7 +12,7 @@ use super::planner::Planner;
 use crate::{context::Context, liveness::Liveness, member_set::MemberSet, message::Abstention};
 
 /// A plan takes four and a half or five, and a lost segment or a small congestion window adds some.
-pub(super) const ROUND_TRIPS_PER_PLAN: u32 = 7;
+const ROUND_TRIPS_PER_PLAN: u32 = 7;
 /// The timeout grows after each this many plans of a lease.
 const PLANS_PER_BACKOFF: usize = 4;
 
@@ -47,10 +47,6 @@ impl PlanSchedule {
             is_rejected: false,
             is_blocked: false,
         }
-    }
-
-    pub(super) fn list_plans(&self) -> &[MemberSet] {
-        &self.plans
     }
 
     pub(super) fn get_active_members(&self) -> MemberSet {

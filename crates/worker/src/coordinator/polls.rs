@@ -1,17 +1,12 @@
 //! The coordinator's long polls for leases.
 //!
 //! A lease that is granted while the next poll is on its way would wait for up to a round trip. So
-//! several polls wait at a distant ledger, which answers one of them for each new lease, and a spare one
-//! for each upcoming job.
+//! several polls wait at a distant ledger, which answers one of them for each new lease.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_messages::ledger_api::{GroupRequest, PolledLeases};
-use bulwark_types::{
-    batch::CommittedLease,
-    ids::FencingToken,
-    job::{InputLocation, Lease},
-};
+use bulwark_types::{batch::CommittedLease, ids::FencingToken};
 
 use crate::{LedgerCall, context::Context};
 
@@ -30,41 +25,8 @@ pub(super) fn count_extra_polls(lease_count: usize, min_round_trip: Duration) ->
         .min(MAX_EXTRA_POLL_COUNT)
 }
 
-/// What a poll returns.
-pub(super) trait PolledLease {
-    fn get_token(&self) -> FencingToken;
-    fn build_poll(term: u64, after_token: FencingToken, wait_ms: u32) -> GroupRequest;
-}
-
-impl PolledLease for CommittedLease {
-    fn get_token(&self) -> FencingToken {
-        self.lease.token
-    }
-
-    fn build_poll(term: u64, after_token: FencingToken, wait_ms: u32) -> GroupRequest {
-        GroupRequest::PollBatchLeases {
-            term,
-            after_token,
-            wait_ms,
-        }
-    }
-}
-
-impl PolledLease for Lease<InputLocation> {
-    fn get_token(&self) -> FencingToken {
-        self.token
-    }
-
-    fn build_poll(term: u64, after_token: FencingToken, wait_ms: u32) -> GroupRequest {
-        GroupRequest::PollLeases {
-            term,
-            after_token,
-            wait_ms,
-        }
-    }
-}
-
-pub(super) struct Polls<L> {
+#[derive(Default)]
+pub(super) struct Polls {
     first_call: Option<LedgerCall>,
     /// Each unanswered poll with the time at which it is replaced.
     pending: Vec<(LedgerCall, Duration)>,
@@ -72,20 +34,10 @@ pub(super) struct Polls<L> {
     /// The newest poll that asked for a repetition.
     repetition: Option<LedgerCall>,
     /// The leases of the responses that have overtaken another, by `previous_token`.
-    early_leases: BTreeMap<FencingToken, Vec<L>>,
+    early_leases: BTreeMap<FencingToken, Vec<CommittedLease>>,
 }
 
-impl<L: PolledLease> Polls<L> {
-    pub(super) fn new() -> Self {
-        Self {
-            first_call: None,
-            pending: Vec::new(),
-            has_gap: false,
-            repetition: None,
-            early_leases: BTreeMap::new(),
-        }
-    }
-
+impl Polls {
     /// Returns false for the poll of an earlier term. That had its own `after_token`, so its response
     /// may skip live leases.
     pub(super) fn record_response(&mut self, call: LedgerCall) -> bool {
@@ -97,17 +49,17 @@ impl<L: PolledLease> Polls<L> {
     pub(super) fn order_leases(
         &mut self,
         call: LedgerCall,
-        polled: PolledLeases<L>,
+        polled: PolledLeases<CommittedLease>,
         mut last_token: FencingToken,
-    ) -> Vec<L> {
+    ) -> Vec<CommittedLease> {
         (self.early_leases.entry(polled.previous_token).or_default()).extend(polled.leases);
         let mut leases = Vec::new();
         while let Some(entry) = self.early_leases.first_entry()
             && *entry.key() <= last_token
         {
             for lease in entry.remove() {
-                if lease.get_token() > last_token {
-                    last_token = lease.get_token();
+                if lease.lease.token > last_token {
+                    last_token = lease.lease.token;
                     leases.push(lease);
                 }
             }
@@ -150,7 +102,11 @@ impl<L: PolledLease> Polls<L> {
         while self.has_gap || self.pending.len() <= extra_count {
             let is_repetition = std::mem::take(&mut self.has_gap);
             let wait_ms = if is_repetition { 0 } else { POLL_WAIT_MS };
-            let call = context.call_ledger(L::build_poll(term, after_token, wait_ms));
+            let call = context.call_ledger(GroupRequest::PollBatchLeases {
+                term,
+                after_token,
+                wait_ms,
+            });
             let end_time = context.get_now() + POLL_TIMEOUT + round_trip;
             context.clock.check_timer(end_time);
             self.first_call.get_or_insert(call);

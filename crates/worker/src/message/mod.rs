@@ -4,13 +4,12 @@ mod batch;
 
 use std::{fmt, sync::Arc};
 
-use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_sealing::{SeedMessage, UnsealError};
-use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
+use bulwark_signing::KeyMessage;
 use bulwark_types::{
     GROUP_SIZE,
     ids::{EpochId, FencingToken, GroupId, SeedTableId, WorkerId},
-    job::{BlockRange, InputLocation, Lease, Outcome},
+    job::BlockRange,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,12 +26,6 @@ pub enum Message {
     Key(KeyMessage),
     /// Completes a seed table, between members.
     Seeds(SeedMessage),
-    /// From the coordinator to each member of the plan.
-    Start(Arc<Lease>, Plan),
-    /// Between the members of a plan.
-    Shares(FencingToken, PeerShares),
-    /// From a member of a plan to the coordinator that issued it.
-    Answer(FencingToken, Answer),
     /// From a coordinator to a worker of another group. Repeated for as long as the guest is needed.
     GuestRequest {
         /// Whether the recipient has a seat already. Otherwise this only asks for its load.
@@ -42,12 +35,10 @@ pub enum Message {
     GuestStatus(GuestStatus),
     /// Between the seats of a committee.
     Generation(Generation),
-    /// From a coordinator whose ledger request is overdue. It asks a member to read from the ledger too.
+    /// From a coordinator whose ledger request is overdue. It asks a member to read the group's record too.
     ProbeRequest {
         /// Identifies the probe among those of the coordinator's boot.
         id: u64,
-        /// The inputs to fetch, or `None` for the group's record.
-        inputs: Option<InputLocation>,
     },
     /// The ledger has answered the read of a `ProbeRequest`.
     ProbeResponse {
@@ -148,9 +139,7 @@ pub struct Retention {
     pub floors: Vec<(EpochId, u64)>,
     /// For each slot, the first epoch whose unfinished batches are still needed.
     pub first_epochs: [EpochId; 2],
-    /// For batch leases.
-    pub batch_tokens: LiveTokens,
-    /// For the leases of single jobs.
+    /// The leases whose sessions are still needed.
     pub tokens: LiveTokens,
 }
 
@@ -185,69 +174,6 @@ impl PlanId {
         term: 0,
         sequence: 0,
     };
-}
-
-/// One try to finish a lease.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Plan {
-    /// Its identity.
-    pub id: PlanId,
-    /// The ledger's recovery ID with the lease. Only blocks that were made under it are used.
-    pub recovery_id: u64,
-    /// The three active members, which exchange their shares of every round and then sign.
-    pub members: MemberSet,
-    /// Whether they sign the failure `input_invalid` instead, which needs no blocks.
-    pub is_rejection: bool,
-}
-
-/// What an active member has not yet sent to another.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PeerShares {
-    /// The lease's blocks, which the recipient must remember even if the lease never reaches it.
-    pub blocks: BlockRange,
-    /// The sender's commitments to its nonces of each plan, in its first message after a `Start`.
-    pub commitments: Vec<(PlanId, Commitment)>,
-    /// Present unless the inputs are consistent by construction.
-    pub consistency_share: Option<Fp>,
-    /// The consistency polynomial that the sender has accepted.
-    pub polynomial: Option<Polynomial>,
-    /// The round of the first entry of `rounds`.
-    pub first_round: u8,
-    /// The encoded shares of consecutive rounds.
-    pub rounds: Vec<Bytes>,
-}
-
-impl fmt::Debug for PeerShares {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let first_round = usize::from(self.first_round);
-        write!(
-            formatter,
-            "PeerShares({:?})",
-            first_round..first_round + self.rounds.len()
-        )
-    }
-}
-
-/// How a member's part in a plan ends.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub enum Answer {
-    /// It has signed.
-    Signature(Signature),
-    /// It cannot.
-    Abstention(Abstention),
-}
-
-/// One member's part of a plan's signature.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Signature {
-    /// The plan.
-    pub plan: PlanId,
-    /// What the member signed.
-    pub outcome: Outcome,
-    /// The commitment to the nonces that it used.
-    pub commitment: Commitment,
-    /// Its share.
-    pub share: SignatureShare,
 }
 
 /// Why a member takes no part in a lease.
