@@ -33,6 +33,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The shard has stopped counting an absent replica.
+      - alert: BulwarkArchiveLags
+        expr: bulwark_archive_lag_seconds > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A restore from this archive would lose more than 2 s of its shard's jobs.
       - alert: BulwarkJobsExpire
         expr: increase(bulwark_ledger_terminal_jobs_total{state="expired"}[5m]) > 0
         labels: {severity: critical}

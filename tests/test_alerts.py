@@ -21,6 +21,7 @@ SERIES = {
     "BulwarkShardDown": ('bulwark_agent_is_shard_down{shard="0"}', "0x20", "1x20"),
     "BulwarkReplicaAbsent": ("bulwark_ledger_absent_replicas", "0x20", "1x20"),
     "BulwarkReplicaExcluded": ("bulwark_ledger_has_excluded_replica", "0x20", "1x20"),
+    "BulwarkArchiveLags": ("bulwark_archive_lag_seconds", "0.3x17 5 0.3x1", "0.3x10 60+60x9"),
     "BulwarkJobsExpire": (
         'bulwark_ledger_terminal_jobs_total{state="expired"}',
         "7x16 _ 7x2",
@@ -113,7 +114,7 @@ def test_counters_exist_from_the_start_and_do_not_dip_after_a_restart(tmp_path: 
     counters = re.findall(r'"(bulwark_\w+_total)"', "".join(path.read_text() for path in sources))
     expected = {*counters, *re.findall(r"bulwark_\w+", RULES_FILE.read_text())}
     expected |= {series for series, _, _ in SERIES.values() if series.startswith("bulwark_")}
-    with run_cluster(tmp_path) as cluster:
+    with run_cluster(tmp_path, "--archives") as cluster:
 
         def list_missing_series() -> set[str]:
             names = [process["name"] for process in cluster.manifest["processes"]]

@@ -26,7 +26,7 @@ fn list_awaited_processes(agent: &Agent) -> Vec<NodeId> {
         NodeId::Ledger(id) => {
             used_shards.contains(&id.shard) && is_disconnected(node, Channel::Ledger)
         }
-        NodeId::Worker(_) => false,
+        NodeId::Worker(_) | NodeId::Archive(_) => false,
     };
     let nodes = topology.list_endpoints().map(|(node, _)| node);
     let mut awaited = Vec::from_iter(nodes.filter(is_awaited));

@@ -69,7 +69,7 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
     };
     report_result("topology, keys and policies", Ok(()));
     match node {
-        NodeId::Ledger(id) => report_result(
+        NodeId::Ledger(id) | NodeId::Archive(id) => report_result(
             "log and snapshot",
             check_log(&data_directory, id.shard, &topology),
         ),

@@ -1,4 +1,4 @@
-//! `bulwark ledger`: an operator's commands on one stopped replica. `docs/recovery.md` shows their output.
+//! `bulwark ledger`: an operator's commands on one replica or archive. `docs/recovery.md` shows their output.
 
 use std::{
     path::{Path, PathBuf},
@@ -31,7 +31,7 @@ pub enum LedgerCommand {
     /// a replacement or after a disk failure: such a replica starts with an empty data directory
     /// and copies the state from its peers.
     Init(NodeArguments),
-    /// Show the epoch and the last log entry of a stopped replica, or of a backup.
+    /// Show the epoch and the last log entry of a stopped replica or archive, or of a backup.
     Inspect {
         #[command(flatten)]
         node: NodeArguments,
@@ -39,7 +39,7 @@ pub enum LedgerCommand {
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
     },
-    /// Copy a stopped replica's log and terminal jobs, without sealed inputs.
+    /// Copy the log and the terminal jobs of a replica or an archive, which may be running.
     Backup {
         #[command(flatten)]
         node: NodeArguments,
@@ -103,6 +103,15 @@ fn load_config(node: &NodeArguments) -> Result<(ReplicaId, NodeConfig)> {
     Ok((id, config))
 }
 
+/// Like [`load_config`], for a command that only reads the data, and so also applies to an archive.
+fn load_source_config(node: &NodeArguments) -> Result<(ReplicaId, NodeConfig)> {
+    let config = node.load_config()?.config;
+    match config.node {
+        NodeId::Archive(id) => Ok((id, config)),
+        _ => load_config(node),
+    }
+}
+
 fn print_copy(copy: &ShardCopy) {
     println!("cluster {}, shard {}", copy.cluster_id, copy.shard);
     println!("last entry: {}", copy.position);
@@ -110,8 +119,7 @@ fn print_copy(copy: &ShardCopy) {
 }
 
 impl Replica {
-    fn load(node: &NodeArguments) -> Result<Self> {
-        let (id, config) = load_config(node)?;
+    fn load((id, config): (ReplicaId, NodeConfig)) -> Result<Self> {
         Ok(Self {
             id,
             record: bulwark_node::load_records(&config)?.get_record(),
@@ -243,19 +251,23 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
             println!("initialized {}", directory.display());
             Ok(())
         }
-        LedgerCommand::Inspect { node, backup: None } => Replica::load(&node)?.inspect_data(),
+        LedgerCommand::Inspect { node, backup: None } => {
+            Replica::load(load_source_config(&node)?)?.inspect_data()
+        }
         LedgerCommand::Inspect {
             node,
             backup: Some(backup),
-        } => Replica::load(&node)?.inspect_backup(&backup),
-        LedgerCommand::Backup { node, output } => Replica::load(&node)?.create_backup(&output),
+        } => Replica::load(load_source_config(&node)?)?.inspect_backup(&backup),
+        LedgerCommand::Backup { node, output } => {
+            Replica::load(load_source_config(&node)?)?.create_backup(&output)
+        }
         LedgerCommand::Consent {
             node,
             backup,
             output,
             accept_data_loss,
         } => {
-            let replica = Replica::load(&node)?;
+            let replica = Replica::load(load_config(&node)?)?;
             ensure!(
                 accept_data_loss,
                 "{RECOVERY_RISK}\nTo proceed, add --accept-data-loss."
@@ -263,7 +275,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
             replica.write_consent(&backup, &output)
         }
         LedgerCommand::Restore { node, backup, .. } => {
-            Replica::load(&node)?.restore_backup(&backup)
+            Replica::load(load_config(&node)?)?.restore_backup(&backup)
         }
         LedgerCommand::Reinstate(node) => {
             let directory = load_config(&node)?.1.data_directory;

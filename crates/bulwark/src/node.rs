@@ -29,6 +29,7 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
         match context.config.node {
             NodeId::Agent(_) => bulwark_agent::run(context).await,
             NodeId::Ledger(_) => bulwark_ledger::run(context).await,
+            NodeId::Archive(id) => bulwark_ledger::run_archive(context, id.shard).await,
             NodeId::Worker(_) => bulwark_worker::run(context).await,
         }
     })

@@ -30,6 +30,9 @@ pub struct UpArguments {
     /// Ledger shards of five replicas [default: one for every 20 groups].
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
+    /// Gives each shard of a new cluster an archive.
+    #[arg(long)]
+    archives: bool,
     /// Banks, named bank-00, bank-01 and so on [default: 10].
     #[arg(long, value_name = "N")]
     banks: Option<u16>,
@@ -121,6 +124,11 @@ async fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {
         );
     }
     ensure!(
+        !(arguments.archives && topology.archives.is_empty()),
+        "the cluster in {} has no archives; omit the option or use another directory",
+        arguments.directory.display()
+    );
+    ensure!(
         settings.is_none_or(|settings| settings == topology.settings),
         "the cluster in {} has other --settings; omit the option or use another directory",
         arguments.directory.display()
@@ -139,6 +147,7 @@ fn build_options(arguments: &UpArguments, defaults: ClusterOptions) -> ClusterOp
     let mut options = ClusterOptions {
         group_count: arguments.groups.unwrap_or(defaults.group_count),
         shard_count: arguments.shards,
+        has_archives: arguments.archives,
         bank_count: arguments.banks.unwrap_or(defaults.bank_count),
         agents_per_bank: arguments
             .agents_per_bank

@@ -15,7 +15,7 @@ use crate::queue::CommandQueue;
 use crate::released_recovery::find_recovery;
 use crate::shared::Shared;
 use crate::types::{
-    AppliedState, Batch, Entry, LogId, Snapshot, Types, convert_to_term, measure_entry,
+    AppliedState, Batch, Entry, Lineage, LogId, Snapshot, Types, convert_to_term, measure_entry,
 };
 use crate::{
     AppliedEntry, Certification, Config, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
@@ -136,15 +136,12 @@ impl Machine {
             .fetch_add(measure_entry(&entry), Ordering::Relaxed);
         let ballot = Some(entry.log_id.leader_id);
         if let EntryPayload::Normal(batch) = entry.payload {
-            let exclusion = batch.get_exclusion();
-            let entry = self.convert_batch(entry.log_id, batch)?;
+            let (applied, entry) = {
+                let (config, lineage) = (&self.shared.config, &self.shared.log.lock().lineage);
+                convert_batch(config, lineage, self.applied, entry.log_id, batch)?
+            };
             // Set first, so that a tick requested inside `apply` certifies this entry.
-            self.set_applied(AppliedState {
-                last_log_id,
-                time_ms: entry.time_ms,
-                batch_ballot: ballot,
-                exclusion,
-            });
+            self.set_applied(applied);
             return self.application.apply_entry(entry).await;
         }
         self.set_applied(AppliedState {
@@ -155,30 +152,44 @@ impl Machine {
             .update_leadership(|leadership| leadership.applied_ballot = ballot);
         Ok(())
     }
+}
 
-    fn convert_batch(&self, log_id: LogId, batch: Batch) -> Result<AppliedEntry> {
-        let time_ms = batch.time_ms.max(self.applied.time_ms);
-        Ok(AppliedEntry {
-            index: log_id.index,
-            term: convert_to_term(log_id.leader_id, self.shared.config.replica_count),
-            is_first_of_term: self.applied.batch_ballot != Some(log_id.leader_id),
-            recovery: find_recovery(
-                self.shared.config.identity.shard,
-                &self.shared.log.lock().lineage,
-                self.applied.batch_ballot,
-                log_id.leader_id,
-            ),
+/// Returns the state after the `batch` that follows `previous`, and what the state machine gets.
+pub(crate) fn convert_batch(
+    config: &Config,
+    lineage: &Lineage,
+    previous: AppliedState,
+    log_id: LogId,
+    batch: Batch,
+) -> Result<(AppliedState, AppliedEntry)> {
+    let (time_ms, ballot) = (batch.time_ms.max(previous.time_ms), log_id.leader_id);
+    let applied = AppliedState {
+        last_log_id: Some(log_id),
+        time_ms,
+        batch_ballot: Some(ballot),
+        exclusion: batch.get_exclusion(),
+    };
+    let entry = AppliedEntry {
+        index: log_id.index,
+        term: convert_to_term(ballot, config.replica_count),
+        is_first_of_term: previous.batch_ballot != Some(ballot),
+        recovery: find_recovery(
+            config.identity.shard,
+            lineage,
+            previous.batch_ballot,
+            ballot,
+        ),
+        time_ms,
+        seed: batch.seed,
+        certification: Certification {
+            commit_index: batch.commit_index,
             time_ms,
-            seed: batch.seed,
-            certification: Certification {
-                commit_index: batch.commit_index,
-                time_ms,
-            },
-            commands: batch.decode_commands().ok_or_else(|| {
-                StateMachineError::Fatal(format!("entry {log_id} has malformed commands"))
-            })?,
-        })
-    }
+        },
+        commands: batch.decode_commands().ok_or_else(|| {
+            StateMachineError::Fatal(format!("entry {log_id} has malformed commands"))
+        })?,
+    };
+    Ok((applied, entry))
 }
 
 /// The membership is constant, so no entry records it.

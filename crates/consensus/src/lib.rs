@@ -2,6 +2,8 @@
 //! an application [`StateMachine`]. `docs/replication.md` describes the protocols.
 
 mod applier;
+mod archive;
+mod archive_page;
 mod clock_monitor;
 mod compaction;
 mod competitors;
@@ -38,6 +40,8 @@ mod status;
 mod storage;
 mod types;
 
+pub use archive::Archive;
+pub use archive_page::{ArchivePage, ArchiveRefusal, ArchiveRequest};
 pub use config::{Config, EpochStart};
 pub use environment::{
     Clock, Disk, Environment, Executor, Membership, Network, NetworkError, SegmentCounts,
@@ -54,8 +58,9 @@ pub use state_machine::{
 pub use status::{Fence, Lag, Role, Statistics, Status};
 pub use storage::{
     FileDisk, INTACT_MARKER, SET_ASIDE_PREFIX, STORAGE_DIRECTORY, StoredIdentity, StoredLog,
-    decode_frame, encode_frame, has_storage, initialize, is_intact, is_unreadable_data,
-    lock_intact_storage, lock_storage, read_stored_log, reinstate_storage, start_epoch,
+    decode_frame, encode_frame, has_storage, initialize, is_intact, is_log_segment,
+    is_unreadable_data, lock_intact_storage, lock_storage, read_stored_log, reinstate_storage,
+    start_epoch,
 };
 pub use types::Position;
 

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::applier::{Applier, Machine, Raft};
+use crate::archive_page::{ArchivePage, ArchiveRefusal, ArchiveRequest, read_page};
 use crate::clock_monitor::monitor_clocks;
 use crate::compaction::run_compaction;
 use crate::election::{build_raft_config, run_elections};
@@ -41,7 +42,7 @@ use crate::{
     Status, StoredIdentity,
 };
 
-const MAX_OBSOLETE_FILES: usize = 16;
+pub(crate) const MAX_OBSOLETE_FILES: usize = 16;
 
 /// A running replica whose state machine answers each command with an `R`. It stops when the
 /// last clone is dropped.
@@ -152,6 +153,15 @@ impl<R: Send + 'static> Replica<R> {
         let (waiter, receiver) = oneshot::channel();
         self.0.read_waiters.send(waiter).await.ok();
         (receiver.await).unwrap_or(Err(NotLeader { leader_hint: None }))
+    }
+
+    /// Answers the `request` of an [`crate::Archive`], if this replica leads.
+    pub async fn read_archive_page(
+        &self,
+        request: &ArchiveRequest,
+    ) -> Result<Result<ArchivePage, ArchiveRefusal>, NotLeader> {
+        self.wait_for_linearizable_read().await?;
+        Ok(read_page(&self.0.shared, request))
     }
 
     /// Returns current ledger time in milliseconds since the Unix epoch. It is `None` unless the
@@ -316,7 +326,7 @@ async fn open_storage(disk: &dyn Disk, expected: Identity) -> Result<Loaded, Loa
 }
 
 /// Restores `state_machine`. Corrupt storage is set aside, and the replica starts empty.
-async fn restore_from_disk(
+pub(crate) async fn restore_from_disk(
     disk: &dyn Disk,
     identity: Identity,
     state_machine: &mut impl StateMachine,

@@ -75,6 +75,7 @@ impl Authority {
             shards: BTreeMap::new(),
             groups: BTreeMap::new(),
             spares: BTreeMap::new(),
+            archives: BTreeMap::new(),
             shard_table: Vec::new(),
             rotation: None,
             removed_banks: BTreeMap::new(),
@@ -138,7 +139,7 @@ impl Authority {
         })
     }
 
-    /// Publishes a revision with the new processes of `requests`: whole groups, spares, banks or agents.
+    /// Publishes a revision with the new processes of `requests`: whole groups, spares, archives, banks or agents.
     pub fn add_processes(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
             match requests

@@ -45,7 +45,7 @@ pub enum JoinRole {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         next_verifying_key: Option<PublicKey>,
     },
-    /// A ledger replica.
+    /// A ledger replica or an archive.
     Ledger,
     /// A worker.
     Worker {
@@ -100,6 +100,7 @@ pub(crate) struct Membership {
     replicas: BTreeMap<ShardId, BTreeMap<u8, Endpoint>>,
     groups: BTreeMap<GroupId, (ShardId, BTreeMap<u8, WorkerEntry>)>,
     spares: BTreeMap<WorkerId, WorkerEntry>,
+    archives: BTreeMap<ReplicaId, Endpoint>,
 }
 
 impl Membership {
@@ -122,7 +123,14 @@ impl Membership {
                     )
                 })
         });
+        let archives = topology
+            .list_endpoints()
+            .filter_map(|(node, endpoint)| match node {
+                NodeId::Archive(id) => Some((id, endpoint.clone())),
+                _ => None,
+            });
         Self {
+            archives: archives.collect(),
             agents: agents.collect(),
             removed_banks: topology.removed_banks.clone(),
             replicas: replicas.collect(),
@@ -155,6 +163,7 @@ impl Membership {
                     .unwrap_or(verifying_key);
                 self.agents.insert(id, (endpoint, verifying_key));
             }
+            (NodeId::Archive(id), JoinRole::Ledger) => drop(self.archives.insert(id, endpoint)),
             (NodeId::Ledger(id), JoinRole::Ledger) => {
                 self.replicas
                     .entry(id.shard)
@@ -269,6 +278,17 @@ impl Membership {
                 NodeId::Ledger(ReplicaId { shard, replica })
             })?;
             topology.shards.insert(shard, replicas);
+        }
+        topology.archives.clear();
+        for (ReplicaId { shard, replica }, endpoint) in self.archives {
+            let archives = topology.archives.entry(shard).or_default();
+            if archives.len() != usize::from(replica) {
+                return Err(DeployError::Invalid(format!(
+                    "archive:{shard}:{} is missing: a shard's archives are numbered from 0",
+                    archives.len()
+                )));
+            }
+            archives.push(endpoint);
         }
         topology.spares.clear();
         for (id, entry) in self.spares {

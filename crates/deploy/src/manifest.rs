@@ -22,7 +22,7 @@ pub const MANIFEST_FILE: &str = "cluster.json";
 pub struct ClusterManifest {
     /// The banks, in order of ID.
     pub banks: Vec<BankManifest>,
-    /// Replicas, then workers, then agents.
+    /// Replicas, then workers, then agents, then archives.
     pub processes: Vec<ProcessManifest>,
 }
 

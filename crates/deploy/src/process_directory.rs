@@ -179,7 +179,7 @@ fn build_role(plan: &ProcessPlan, secret: &RootSecret) -> Result<JoinRole, Deplo
             verifying_key: secret.derive_verifying_key(),
             next_verifying_key: secret.derive_next_verifying_key(),
         },
-        NodeId::Ledger(_) => JoinRole::Ledger,
+        NodeId::Ledger(_) | NodeId::Archive(_) => JoinRole::Ledger,
         NodeId::Worker(_) => JoinRole::Worker {
             operator: plan
                 .operator

@@ -34,6 +34,9 @@ pub struct BenchArguments {
     /// Ledger shards of the new cluster [default: one for every 20 groups]
     #[arg(long, value_name = "N")]
     pub(crate) shards: Option<u16>,
+    /// Give each shard of the new cluster an archive
+    #[arg(long, conflicts_with = "cluster")]
+    pub(crate) archives: bool,
     /// Banks of the new cluster
     #[arg(long, value_name = "N", default_value_t = DEFAULT_BANK_COUNT, value_parser = value_parser!(u16).range(1..=1000))]
     pub(crate) banks: u16,

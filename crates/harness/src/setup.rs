@@ -60,7 +60,7 @@ fn build_faults(
         let targets = Vec::from_iter(nodes.into_iter().filter(|node| match node {
             NodeId::Worker(_) => true,
             NodeId::Agent(_) => arguments.pauses.pause_agents,
-            NodeId::Ledger(_) => false,
+            NodeId::Ledger(_) | NodeId::Archive(_) => false,
         }));
         faults.extend(generate_pauses(
             &plan,
@@ -93,6 +93,7 @@ pub(crate) async fn run_on_new_cluster(
     let options = ClusterOptions {
         group_count: arguments.groups,
         shard_count: arguments.shards,
+        has_archives: arguments.archives,
         bank_count: arguments.banks,
         agents_per_bank: arguments.agents_per_bank,
         positions_directory: Some(positions_directory),

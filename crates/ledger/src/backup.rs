@@ -1,4 +1,4 @@
-//! Copies a stopped replica's log and terminal jobs to a backup, and back. `docs/recovery.md` has
+//! Copies the log and the terminal jobs of a replica or an archive to a backup, and back. `docs/recovery.md` has
 //! the procedure and states what a restore loses.
 
 use std::{
@@ -11,9 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_consensus::{
-    FileDisk, SET_ASIDE_PREFIX, STORAGE_DIRECTORY, has_storage, lock_intact_storage,
-};
+use bulwark_consensus::{FileDisk, STORAGE_DIRECTORY, has_storage, is_intact};
 use bulwark_types::{
     ids::{Digest, ShardId},
     record::{Consent, ShardCopy},
@@ -24,10 +22,11 @@ use walkdir::WalkDir;
 
 use crate::{
     data_directory::{
-        RELEASED_RESTORE_MARKER, block_on, create_directory, enter_epoch, lock_stopped_replica,
-        restore_ownership,
+        RELEASED_RESTORE_MARKER, block_on, create_directory, enter_epoch, lock_data_directory,
+        lock_stopped_replica, restore_ownership,
     },
     epoch::ShardEpochs,
+    live_copy::copy_live_directories,
     store::{CORRUPT_MARKER, STORE_DIRECTORY, remove_directory},
     verification::{read_log, verify_directory},
 };
@@ -46,7 +45,7 @@ struct BackupManifest {
     format_version: u32,
     /// The replica's shard.
     shard: ShardId,
-    /// When the copy began. The replica had stopped before.
+    /// When the copy began.
     created_at: Timestamp,
     /// The BLAKE3 hash of each file.
     files: BTreeMap<PathBuf, Digest>,
@@ -123,15 +122,27 @@ fn hash_files(directory: &Path) -> Result<BTreeMap<PathBuf, Digest>> {
     Ok(files)
 }
 
-/// Backs up the stopped replica in `data_directory` to the new `backup_directory`.
+/// Backs up the running or stopped process in `data_directory` to the new `backup_directory`.
 pub fn create_backup(
     epochs: ShardEpochs,
     data_directory: &Path,
     backup_directory: &Path,
     now: Timestamp,
 ) -> Result<ShardCopy> {
-    let lock = lock_intact_storage(data_directory)
-        .with_context(|| format!("cannot back up {}", data_directory.display()))?;
+    let check_intact = |directory| {
+        let name = data_directory.display();
+        ensure!(
+            has_storage(directory),
+            "cannot back up {name}: it has no ledger data"
+        );
+        ensure!(
+            is_intact(directory),
+            "cannot back up {name}: the replica has not caught up"
+        );
+        Ok(())
+    };
+    check_intact(data_directory)?;
+    let lock = lock_data_directory(data_directory)?;
     ensure!(
         !data_directory.join(CORRUPT_MARKER).exists(),
         "the terminal jobs in {} are corrupt; back up another replica",
@@ -150,11 +161,9 @@ pub fn create_backup(
             fs::remove_dir_all(backup_directory.join(name)).ok();
         }
     });
-    copy_directories(DIRECTORIES, data_directory, backup_directory, |name| {
-        !name.starts_with(SET_ASIDE_PREFIX)
-    })?;
-    // The replica may start while the copy is verified.
+    copy_live_directories(DIRECTORIES, data_directory, backup_directory)?;
     drop(lock);
+    check_intact(backup_directory)?;
     // Opening the copy changes its files, so it comes before their hashes.
     verify_directory(backup_directory).with_context(|| {
         format!(

@@ -6,6 +6,7 @@
 
 mod admission;
 mod adoption;
+mod archive;
 mod backup;
 mod batch_network;
 mod data_directory;
@@ -13,11 +14,13 @@ mod epoch;
 mod epoch_end;
 mod format;
 mod inputs;
+mod live_copy;
 mod machine;
 mod peer;
 mod reinstatement;
 mod server;
 mod service;
+mod shard_network;
 pub mod state;
 pub mod store;
 #[cfg(feature = "testing")]
@@ -25,6 +28,7 @@ pub mod testing;
 mod verification;
 
 pub use adoption::{check_released_identity, read_logged_facts};
+pub use archive::run_archive;
 pub use backup::{consent_to_recovery, create_backup, inspect_backup, restore_backup};
 pub use batch_network::BatchNetwork;
 pub use data_directory::{Inspection, RELEASED_RESTORE_MARKER, inspect_replica};

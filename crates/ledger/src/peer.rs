@@ -2,10 +2,13 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bulwark_consensus::{Identity, Network, ReplicaIndex};
+use bulwark_consensus::{
+    ArchivePage, ArchiveRefusal, ArchiveRequest, Identity, Network, ReplicaIndex,
+};
 use bulwark_types::{
     ids::{AgentId, Digest},
     job::Job,
+    time::Timestamp,
     wire,
 };
 use bytes::Bytes;
@@ -45,6 +48,12 @@ pub(crate) enum PeerRequest {
     },
     /// Asks of which log the replica has an intact copy. Answered with `IntactIdentity`.
     GetIntactIdentity,
+    /// Asks the leader for what an archive lacks. Answered with `ArchivePage`.
+    FetchArchivePage {
+        request: ArchiveRequest,
+        /// The index and the time of the archive's state.
+        last_entry: (u64, Timestamp),
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +70,7 @@ pub(crate) enum PeerResponse {
     ServiceHealth(ServiceHealth),
     AgentResponse(Bytes),
     IntactIdentity(Option<Identity>),
+    ArchivePage(Result<ArchivePage, ArchiveRefusal>),
 }
 
 /// What a replica needs besides its log to serve as the leader.

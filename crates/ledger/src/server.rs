@@ -3,9 +3,7 @@
 use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use bulwark_consensus::{
-    Config, Environment, FileDisk, Identity, Membership, NetworkError, ReplicaIndex, SegmentCounts,
-};
+use bulwark_consensus::{Config, Environment, FileDisk, Identity, ReplicaIndex};
 use bulwark_messages::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
     ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
@@ -18,8 +16,7 @@ use bulwark_types::{
     topology::Topology,
     wire,
 };
-use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use futures::FutureExt;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::{Semaphore, watch},
@@ -30,6 +27,7 @@ use crate::{
     ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs,
     data_directory::{enter_epoch, lock_data_directory},
     epoch_end::wait_for_epoch_end,
+    shard_network::ShardNetwork,
     store::DiskStore,
 };
 
@@ -48,66 +46,6 @@ const READINESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Below the pause after which a replica is excluded.
 const READINESS_LIFETIME: Duration = Duration::from_secs(1);
 const POLICY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-struct ShardNetwork {
-    network: Network,
-    shard: ShardId,
-    channel: Channel,
-    topology: watch::Receiver<Arc<Topology>>,
-}
-
-impl ShardNetwork {
-    fn new(context: &NodeContext, shard: ShardId, channel: Channel) -> Arc<Self> {
-        Arc::new(Self {
-            network: context.network.clone(),
-            shard,
-            channel,
-            topology: context.topology.clone(),
-        })
-    }
-
-    fn get_peer(&self, replica: ReplicaIndex) -> NodeId {
-        let shard = self.shard;
-        NodeId::Ledger(ReplicaId { shard, replica })
-    }
-}
-
-impl bulwark_consensus::Network for ShardNetwork {
-    fn get_membership(&self) -> Membership {
-        let topology = self.topology.borrow();
-        let list_keys = |replica| {
-            let mut keys = (topology.list_tls_key_digests(self.get_peer(replica)))
-                .filter_map(|digest| digest.0.first_chunk().copied());
-            let current = keys.next().unwrap_or_default();
-            [current, keys.next().unwrap_or(current)]
-        };
-        Membership {
-            revision: topology.revision,
-            keys: (0..REPLICA_COUNT as u8).map(list_keys).collect(),
-        }
-    }
-
-    fn count_segments(&self, replica: ReplicaIndex) -> SegmentCounts {
-        let (sent_count, lost_count) =
-            (self.network).get_segment_counts(self.get_peer(replica), self.channel);
-        SegmentCounts {
-            sent_count,
-            lost_count,
-        }
-    }
-
-    fn call(
-        &self,
-        replica: ReplicaIndex,
-        request: Bytes,
-        timeout: Duration,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let peer = self.get_peer(replica);
-        (self.network.call(peer, self.channel, request, timeout))
-            .map_err(|error| NetworkError(error.to_string()))
-            .boxed()
-    }
-}
 
 /// Creates the storage of a new shard's replica. A replica that replaces a lost one starts from an
 /// empty directory instead, and recovers from its peers.
@@ -300,6 +238,13 @@ async fn serve_inbox(ledger: &Arc<Ledger>, inbox: &mut Inbox, requests: &mut Joi
             (Channel::Raft | Channel::Inputs, NodeId::Ledger(peer)) => {
                 let response = ledger.handle_peer_request(peer.replica, incoming.payload);
                 requests.spawn(async move { incoming.responder.respond(response.await) });
+            }
+            (Channel::Raft, NodeId::Archive(_)) => {
+                let ledger = ledger.clone();
+                requests.spawn(async move {
+                    let response = ledger.handle_archive_request(&incoming.payload).await;
+                    incoming.responder.respond(response);
+                });
             }
             (Channel::Ledger | Channel::Inputs, caller) => {
                 let budget = (budgets.entry(caller))

@@ -99,7 +99,7 @@ pub(crate) fn watch_records(config: &NodeConfig, readiness: Readiness) -> Result
 fn list_shards(topology: &Topology, node: NodeId) -> Vec<ShardId> {
     match node {
         NodeId::Agent(_) => topology.shards.keys().copied().collect(),
-        NodeId::Ledger(id) => vec![id.shard],
+        NodeId::Ledger(id) | NodeId::Archive(id) => vec![id.shard],
         NodeId::Worker(id) => Vec::from_iter(topology.get_worker_shard(id)),
     }
 }

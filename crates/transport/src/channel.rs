@@ -7,7 +7,7 @@ const MIB: usize = 1 << 20;
 /// A class of traffic. Each has its own connections, so that bulk data never delays small messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
-    /// Between the replicas of one shard.
+    /// Between the replicas of one shard, and to them from its archives.
     Raft,
     /// From any bank, a worker or replica of the shard, or a replica of an earlier shard, to a replica.
     Ledger,
@@ -67,10 +67,10 @@ impl Channel {
 
     /// Returns whether `client` may open this channel to `server`.
     pub fn is_allowed(self, topology: &Topology, client: NodeId, server: NodeId) -> bool {
-        use NodeId::{Agent, Ledger, Worker};
+        use NodeId::{Agent, Archive, Ledger, Worker};
         let get_shard = |node| match node {
             Agent(_) => None,
-            Ledger(id) => Some(id.shard),
+            Ledger(id) | Archive(id) => Some(id.shard),
             Worker(id) => topology.get_worker_shard(id),
         };
         let is_role_allowed = match (self, client, server) {
@@ -81,6 +81,7 @@ impl Channel {
             | (Self::Batch, Agent(_), Worker(_)) => true,
             (Self::Raft | Self::Ledger | Self::Inputs, Ledger(_), Ledger(_))
             | (Self::Ledger | Self::Inputs, Worker(_), Ledger(_))
+            | (Self::Raft | Self::Ledger, Archive(_), Ledger(_))
             | (Self::Batch, Ledger(_), Worker(_))
             | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {
                 get_shard(client) == get_shard(server)

@@ -181,7 +181,7 @@ impl LedgerClient {
         let offset = match network.get_node() {
             NodeId::Agent(agent) => usize::from(agent.bank.0) + usize::from(agent.index),
             NodeId::Worker(worker) => worker.group.0.into(),
-            NodeId::Ledger(_) => 0,
+            NodeId::Ledger(_) | NodeId::Archive(_) => 0,
         };
         let tracker = Arc::new(LeaderTracker {
             holders: HolderSelector::new(offset),

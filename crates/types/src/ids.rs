@@ -244,7 +244,7 @@ impl fmt::Display for AgentId {
     }
 }
 
-/// A process. The text form is `worker:GROUP:MEMBER`, `spare:SHARD:INDEX`, `ledger:SHARD:REPLICA`,
+/// A process. The text form is `worker:GROUP:MEMBER`, `spare:SHARD:INDEX`, `ledger:SHARD:REPLICA`, `archive:SHARD:INDEX`,
 /// `bank:BANK` for a bank's first agent, or `bank:BANK:INDEX` for a further one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NodeId {
@@ -254,6 +254,8 @@ pub enum NodeId {
     Ledger(ReplicaId),
     /// A worker.
     Worker(WorkerId),
+    /// A copy of a shard that does not vote. `replica` is its index among the shard's archives.
+    Archive(ReplicaId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -261,6 +263,7 @@ enum BinaryNodeId {
     Agent(AgentId),
     Ledger(ReplicaId),
     Worker(WorkerId),
+    Archive(ReplicaId),
 }
 
 implement_text_serde!(
@@ -270,11 +273,13 @@ implement_text_serde!(
         NodeId::Agent(agent) => BinaryNodeId::Agent(agent),
         NodeId::Ledger(replica) => BinaryNodeId::Ledger(replica),
         NodeId::Worker(worker) => BinaryNodeId::Worker(worker),
+        NodeId::Archive(archive) => BinaryNodeId::Archive(archive),
     },
     |node| match node {
         BinaryNodeId::Agent(agent) => NodeId::Agent(agent),
         BinaryNodeId::Ledger(replica) => NodeId::Ledger(replica),
         BinaryNodeId::Worker(worker) => NodeId::Worker(worker),
+        BinaryNodeId::Archive(archive) => NodeId::Archive(archive),
     }
 );
 
@@ -283,6 +288,7 @@ impl fmt::Display for NodeId {
         match self {
             Self::Agent(id) => write!(formatter, "bank:{id}"),
             Self::Ledger(id) => write!(formatter, "ledger:{}:{}", id.shard, id.replica),
+            Self::Archive(id) => write!(formatter, "archive:{}:{}", id.shard, id.replica),
             Self::Worker(id) => match id.get_spare_shard() {
                 Some(shard) => write!(formatter, "spare:{shard}:{}", id.member),
                 None => write!(formatter, "worker:{}:{}", id.group, id.member),
@@ -303,14 +309,15 @@ impl FromStr for NodeId {
                 .filter(|&index| usize::from(index) < index_limit)?;
             Some((number.parse::<u16>().ok()?, index))
         };
+        let parse_replica = |pair| {
+            let (shard, replica) = parse_pair(pair, REPLICA_COUNT)?;
+            let shard = ShardId(shard);
+            Some(ReplicaId { shard, replica })
+        };
         match text.split_once(':') {
             Some(("bank", agent)) => AgentId::parse(agent).map(Self::Agent),
-            Some(("ledger", pair)) => parse_pair(pair, REPLICA_COUNT).map(|(shard, replica)| {
-                Self::Ledger(ReplicaId {
-                    shard: ShardId(shard),
-                    replica,
-                })
-            }),
+            Some(("ledger", pair)) => parse_replica(pair).map(Self::Ledger),
+            Some(("archive", pair)) => parse_replica(pair).map(Self::Archive),
             Some(("spare", pair)) => parse_pair(pair, GROUP_SIZE)
                 .and_then(|(shard, index)| WorkerId::new_spare(ShardId(shard), index))
                 .map(Self::Worker),
@@ -327,7 +334,7 @@ impl FromStr for NodeId {
         .ok_or_else(|| {
             ParseIdError::new(
                 text,
-                "process name (worker:0:3, spare:0:0, ledger:0:1, bank:bank-07 or bank:bank-07:1)",
+                "process name (worker:0:3, spare:0:0, ledger:0:1, archive:0:0, bank:bank-07 or bank:bank-07:1)",
             )
         })
     }
@@ -362,6 +369,7 @@ mod tests {
             "worker:12:3",
             "spare:2:1",
             "ledger:0:4",
+            "archive:3:1",
             "bank:bank-07",
             "bank:bank-123",
             "bank:bank-07:1",

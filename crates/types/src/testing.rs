@@ -115,6 +115,7 @@ pub fn generate_topology(
         shards: BTreeMap::from([(ShardId(0), std::array::from_fn(|_| build_endpoint()))]),
         groups,
         spares: BTreeMap::new(),
+        archives: BTreeMap::new(),
         shard_table: vec![ShardId(0)],
         rotation: None,
         removed_banks: Default::default(),

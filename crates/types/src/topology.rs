@@ -49,6 +49,9 @@ pub struct Topology {
     /// The workers of each shard that belong to no group, and only serve as guests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub spares: BTreeMap<ShardId, Vec<WorkerEntry>>,
+    /// The archives of each shard that has any.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub archives: BTreeMap<ShardId, Vec<Endpoint>>,
     /// Maps job IDs to the shards of the first revision, and never changes. See [`crate::slot_table`].
     pub shard_table: Vec<ShardId>,
     /// Present while keys or the CA are replaced.
@@ -219,6 +222,7 @@ impl Topology {
         match node {
             NodeId::Agent(id) => (self.banks.get(&id.bank)?.list_endpoints()).nth(id.index.into()),
             NodeId::Ledger(id) => self.shards.get(&id.shard)?.get(usize::from(id.replica)),
+            NodeId::Archive(id) => self.archives.get(&id.shard)?.get(usize::from(id.replica)),
             NodeId::Worker(id) => self.get_worker(id).map(|entry| &entry.endpoint),
         }
     }
@@ -235,6 +239,9 @@ impl Topology {
                 .shards
                 .get_mut(&id.shard)?
                 .get_mut(usize::from(id.replica)),
+            NodeId::Archive(id) => {
+                (self.archives.get_mut(&id.shard)?).get_mut(usize::from(id.replica))
+            }
             NodeId::Worker(id) => {
                 let workers: &mut [_] = match id.get_spare_shard() {
                     Some(shard) => self.spares.get_mut(&shard)?,
@@ -247,7 +254,7 @@ impl Topology {
         }
     }
 
-    /// Iterates over all processes: replicas, then members, then spares, then agents.
+    /// Iterates over all processes: replicas, then members, then spares, then agents, then archives.
     pub fn list_endpoints(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> {
         let replicas = self.shards.iter().flat_map(|(&shard, endpoints)| {
             (0..).zip(endpoints).map(move |(replica, endpoint)| {
@@ -265,7 +272,16 @@ impl Topology {
                 .map(move |(index, endpoint)| (NodeId::Agent(AgentId { bank, index }), endpoint))
         });
         let spares = (self.list_spares()).map(|(id, entry)| (NodeId::Worker(id), &entry.endpoint));
-        replicas.chain(workers).chain(spares).chain(agents)
+        let archives = self.archives.iter().flat_map(|(&shard, endpoints)| {
+            (0..).zip(endpoints).map(move |(replica, endpoint)| {
+                (NodeId::Archive(ReplicaId { shard, replica }), endpoint)
+            })
+        });
+        replicas
+            .chain(workers)
+            .chain(spares)
+            .chain(agents)
+            .chain(archives)
     }
 
     /// Returns how many agents `bank` has, which is 0 unless it is a member.
@@ -310,7 +326,7 @@ impl Topology {
                 .any(|key| key == root_secret.derive_verifying_key()),
             NodeId::Worker(id) => (self.get_worker(id))
                 .is_some_and(|entry| entry.sealing_key == root_secret.derive_sealing_key()),
-            NodeId::Ledger(_) => true,
+            NodeId::Ledger(_) | NodeId::Archive(_) => true,
         }
     }
 

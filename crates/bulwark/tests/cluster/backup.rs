@@ -51,7 +51,6 @@ async fn check_restore(restarts_added_group: bool) {
 
     // With two replicas down, the third has every acknowledged job. The last one is usually still live.
     let backup = "ledger backup --config cluster/ledger-0-2/node.toml --output backup";
-    assert_refused(&workspace, backup, &["the replica is running"]).await;
     for &replica in &replicas[..2] {
         cluster.stop_process(replica).await;
     }

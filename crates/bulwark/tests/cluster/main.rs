@@ -5,6 +5,7 @@
 mod activation;
 mod adoption;
 mod agents;
+mod archive;
 mod audit;
 mod backup;
 mod book_agreement;

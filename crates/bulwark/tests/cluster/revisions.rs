@@ -99,7 +99,7 @@ async fn publish_replacement(cluster: &LocalCluster, node: NodeId) {
             ..cluster.plan_process(node).unwrap()
         },
         NodeId::Agent(_) => plan_agent(cluster, node),
-        NodeId::Ledger(_) => cluster.plan_process(node).unwrap(),
+        NodeId::Ledger(_) | NodeId::Archive(_) => cluster.plan_process(node).unwrap(),
     };
     let request = generate_keys(cluster, vec![plan], "").await;
     run_authority(cluster, &format!("replace --accept-data-loss {request}")).await;
@@ -527,7 +527,7 @@ impl Rollout<'_> {
     fn get_operator(&self, node: NodeId) -> BankId {
         let number = match node {
             NodeId::Agent(id) => id.bank.0,
-            NodeId::Ledger(id) => 2 * u16::from(id.replica),
+            NodeId::Ledger(id) | NodeId::Archive(id) => 2 * u16::from(id.replica),
             NodeId::Worker(id) => {
                 self.cluster
                     .get_topology()

@@ -68,7 +68,7 @@ impl Rollout<'_> {
         let topology = self.cluster.get_topology();
         let number = match node {
             NodeId::Agent(id) => id.bank.0,
-            NodeId::Ledger(id) => 2 * u16::from(id.replica),
+            NodeId::Ledger(id) | NodeId::Archive(id) => 2 * u16::from(id.replica),
             NodeId::Worker(id) => topology.get_worker(id).unwrap().operator.0,
         };
         number % OPERATOR_COUNT

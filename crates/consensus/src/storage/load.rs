@@ -79,8 +79,13 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
     Ok(loaded)
 }
 
+/// Returns whether file `name` is a part of the log. Any prefix of the last such file is what a crash could leave.
+pub fn is_log_segment(name: &str) -> bool {
+    Segment::parse_name(name).is_some()
+}
+
 pub(super) fn is_data_file(name: &str) -> bool {
-    name == SNAPSHOT_FILE || Segment::parse_name(name).is_some()
+    name == SNAPSHOT_FILE || is_log_segment(name)
 }
 
 /// Renames the files so that the replica starts empty. Those renamed earlier stay, and the files of

@@ -18,12 +18,12 @@ pub use file_disk::{
 pub use frame::{decode_frame, encode_frame};
 pub use identity_file::StoredIdentity;
 pub(crate) use incarnation_file::store_incarnations;
-pub use load::SET_ASIDE_PREFIX;
 pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};
+pub use load::{SET_ASIDE_PREFIX, is_log_segment};
 pub(crate) use log::Log;
 pub use offline::{StoredLog, read_stored_log, start_epoch};
 pub(crate) use segment::Record;
-pub(crate) use snapshot::SnapshotStore;
+pub(crate) use snapshot::{SnapshotStore, decode_snapshot, encode_snapshot};
 pub(crate) use writer::{LogWriter, WriteQueue};
 
 /// An empty file that exists if the storage was initialized or has completed a recovery. Creating

@@ -39,7 +39,7 @@ fn read_trailer<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
     Ok(Deserialize::deserialize(deserializer).unwrap_or_default())
 }
 
-fn encode_snapshot(snapshot: &Snapshot) -> Bytes {
+pub(crate) fn encode_snapshot(snapshot: &Snapshot) -> Bytes {
     let stored = StoredSnapshot {
         last_log_id: snapshot.applied.last_log_id,
         time_ms: snapshot.applied.time_ms,
@@ -51,7 +51,7 @@ fn encode_snapshot(snapshot: &Snapshot) -> Bytes {
     encode_frame(SNAPSHOT_SALT, &stored).into()
 }
 
-pub(super) fn decode_snapshot(data: &[u8]) -> Option<Snapshot> {
+pub(crate) fn decode_snapshot(data: &[u8]) -> Option<Snapshot> {
     let (stored, _) = decode_frame::<StoredSnapshot>(SNAPSHOT_SALT, data)?;
     Some(Snapshot {
         applied: AppliedState {

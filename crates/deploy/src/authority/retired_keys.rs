@@ -24,7 +24,7 @@ fn list_key_owners(topology: &Topology) -> BTreeMap<String, NodeId> {
             NodeId::Worker(id) => {
                 Vec::from_iter(topology.get_worker(id).map(|entry| entry.sealing_key))
             }
-            NodeId::Ledger(_) => Vec::new(),
+            NodeId::Ledger(_) | NodeId::Archive(_) => Vec::new(),
         };
         owners.extend(public_keys.iter().map(|key| (key.to_string(), node)));
         owners

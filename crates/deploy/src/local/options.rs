@@ -35,6 +35,8 @@ pub struct ClusterOptions {
     pub group_count: u16,
     /// Ledger shards. `None` is one for every 20 groups.
     pub shard_count: Option<u16>,
+    /// Whether each shard has an archive.
+    pub has_archives: bool,
     /// Banks with an agent. Below 10, further banks operate workers but run no agent.
     pub bank_count: u16,
     /// The agents of each bank.
@@ -56,6 +58,7 @@ impl Default for ClusterOptions {
         Self {
             group_count: 2,
             shard_count: None,
+            has_archives: false,
             bank_count: 10,
             agents_per_bank: 1,
             positions_directory: None,
@@ -100,7 +103,7 @@ impl ClusterOptions {
             )));
         }
         let process_count = GROUP_SIZE * usize::from(group_count)
-            + REPLICA_COUNT * usize::from(shard_count)
+            + (REPLICA_COUNT + usize::from(self.has_archives)) * usize::from(shard_count)
             + usize::from(self.bank_count) * usize::from(self.agents_per_bank);
         if process_count > MAX_PROCESS_COUNT {
             return Err(DeployError::Invalid(format!(
@@ -147,6 +150,9 @@ impl ClusterOptions {
                     ..ports.plan_process(NodeId::Agent(AgentId { bank, index }))?
                 });
             }
+        }
+        for shard in (0..shard_count).map(ShardId).filter(|_| self.has_archives) {
+            processes.push(ports.plan_process(NodeId::Archive(ReplicaId { shard, replica: 0 }))?);
         }
         Ok(Plan {
             policy_file: self.policy_file.clone(),

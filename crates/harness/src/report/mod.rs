@@ -94,6 +94,7 @@ fn get_role_name(node: NodeId) -> &'static str {
     match node {
         NodeId::Agent(_) => "agent",
         NodeId::Ledger(_) => "ledger",
+        NodeId::Archive(_) => "archive",
         NodeId::Worker(worker) if worker.is_spare() => "spare",
         NodeId::Worker(_) => "worker",
     }

@@ -2,6 +2,7 @@
 
 mod absences;
 mod agent_calls;
+mod archives;
 mod bank;
 mod batch_leases;
 mod books;
@@ -370,9 +371,10 @@ impl Ledger {
         let respond = async move {
             let response = match wire::decode(&request[1..]) {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
-                Ok(PeerRequest::GetIntactIdentity) => PeerResponse::IntactIdentity(
-                    (ledger.replica.is_intact()).then_some(ledger.config.identity),
-                ),
+                Ok(
+                    request @ (PeerRequest::GetIntactIdentity
+                    | PeerRequest::FetchArchivePage { .. }),
+                ) => ledger.answer_log_reader(request).await,
                 Ok(PeerRequest::GetInstallation) => {
                     PeerResponse::Installation(ledger.build_installation())
                 }

@@ -149,6 +149,10 @@ impl Topology {
         if let Some(&shard) = (self.spares.keys()).find(|shard| !self.shards.contains_key(shard)) {
             return Err(TopologyError::UnknownShard("a spare".to_owned(), shard));
         }
+        if let Some(&shard) = (self.archives.keys()).find(|shard| !self.shards.contains_key(shard))
+        {
+            return Err(TopologyError::UnknownShard("an archive".to_owned(), shard));
+        }
         for (&group, entry) in &self.groups {
             if (WorkerId { group, member: 0 }).is_spare() {
                 return Err(TopologyError::ReservedGroup(group));
