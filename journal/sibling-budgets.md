@@ -38,4 +38,6 @@ at the rate of its share, and their sum is used.
 
 The final rule passes 10,200 seeds. The default 200 catch a share that is not enforced, and a fence of a detached sibling.
 
-The model does not restore a shard from a backup. That loses the register, so a fence holds there only once its agent has written it again.
+A shard's restore can lose a fence, and the fenced agent then used its share of an exhausted budget. The first design marked each row as unconfirmed, which needed a new field and a rule for it in
+every decision. The epoch's first entry now writes the strictest row instead, a fence of every sibling for every key, and the existing rules lift it. The price is availability: with a single shard, a bank
+whose other agent is down is missing after a recovery. An agent cannot tell that case from a sibling that fenced it in the lost entries and then crashed. The model restores shards too.

@@ -36,7 +36,7 @@ pub struct SiblingRow {
 /// The rows of one bank in one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiblingRegister {
-    /// The number of applied writes.
+    /// Changes with each applied write.
     pub version: u64,
     /// By the agent's index.
     pub rows: BTreeMap<u8, SiblingRow>,
@@ -57,6 +57,20 @@ impl SiblingRegister {
         if write.expected_version == self.version {
             self.version += 1;
             self.rows.insert(agent_index, write.row);
+        }
+    }
+
+    /// Gives each row the strictest value that a lost write can have had: a fence of every sibling for every
+    /// key. That grants nothing, and each agent lifts its own once the sibling has confirmed its charges.
+    pub fn assume_lost_fences(&mut self, recovery_id: u64) {
+        // The lost writes have used the following versions.
+        self.version = self.version.wrapping_add(recovery_id) % (1 << 63);
+        let indexes = Vec::from_iter(self.rows.keys().copied());
+        for (index, row) in &mut self.rows {
+            for &sibling_index in indexes.iter().filter(|&other| other != index) {
+                row.modes[usize::from(sibling_index)] = SiblingMode::Fenced;
+                row.fenced_keys = KeyFilter::create_saturated();
+            }
         }
     }
 }

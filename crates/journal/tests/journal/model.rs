@@ -47,6 +47,16 @@ struct Model {
     /// With the agent's index, the borrower and the job.
     tickets: Vec<(usize, Ticket, u32, u32)>,
     released_jobs: BTreeMap<u32, BTreeSet<u32>>,
+    /// By the shard's index.
+    backups: BTreeMap<usize, SiblingRegister>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ExtraFault {
+    None,
+    /// One agent loses its newest records, whether or not a sibling has them, and no agent crashes afterwards.
+    Damage,
+    ShardRestores,
 }
 
 impl Model {
@@ -194,6 +204,19 @@ impl Model {
         }
     }
 
+    /// Backs up a shard, or restores its backup.
+    fn restore_shard(&mut self) {
+        let shard = self.rng.random_range(0..self.bank.registers.len());
+        let register = &mut self.bank.registers[shard];
+        match self.backups.get(&shard) {
+            Some(backup) if self.rng.random_bool(0.7) => {
+                *register = backup.clone();
+                register.assume_lost_fences(self.rng.random());
+            }
+            _ => drop(self.backups.insert(shard, register.clone())),
+        }
+    }
+
     fn change_topology(&mut self) {
         if self.bank.registers.len() < 3 && self.rng.random_bool(0.2) {
             self.bank.registers.push(SiblingRegister::default());
@@ -204,9 +227,9 @@ impl Model {
     }
 }
 
-/// Returns the number of budgets that were used up. With `has_damage`, one agent loses its newest records,
-/// whether or not a sibling has them, and no agent crashes afterwards.
-fn run_seed(seed: u64, has_damage: bool) -> usize {
+/// Returns the number of budgets that were used up.
+fn run_seed(seed: u64, fault: ExtraFault) -> usize {
+    let has_damage = fault == ExtraFault::Damage;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (agent_count, shard_count) = (rng.random_range(2..=3), rng.random_range(1..=2));
     let max_count = rng.random_range(1..=4);
@@ -219,6 +242,7 @@ fn run_seed(seed: u64, has_damage: bool) -> usize {
         shard_counts: vec![shard_count; agent_count.into()],
         tickets: Vec::new(),
         released_jobs: BTreeMap::new(),
+        backups: BTreeMap::new(),
     };
     for step in 0..STEP_COUNT {
         if has_damage && step == DAMAGE_STEP {
@@ -231,6 +255,7 @@ fn run_seed(seed: u64, has_damage: bool) -> usize {
             0..3 => model.crash_agent(),
             3..5 => model.change_topology(),
             5..15 => model.change_partition(),
+            15..25 if fault == ExtraFault::ShardRestores => model.restore_shard(),
             15..130 => model.request_contribution(step),
             130..280 => model.decide_releases(),
             280..500 => model.start_call(step),
@@ -270,11 +295,11 @@ fn run_seed(seed: u64, has_damage: bool) -> usize {
         .count()
 }
 
-fn run_seeds(has_damage: bool, min_exhausted_count: usize) {
+fn run_seeds(fault: ExtraFault, min_exhausted_count: usize) {
     let range = std::env::var("SIMULATION_SEEDS").unwrap_or("0..200".into());
     let (start, end) = range.split_once("..").unwrap();
     let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
-    let exhausted_count: usize = seeds.clone().map(|seed| run_seed(seed, has_damage)).sum();
+    let exhausted_count: usize = seeds.clone().map(|seed| run_seed(seed, fault)).sum();
     assert!(
         exhausted_count > min_exhausted_count * seeds.count(),
         "only {exhausted_count} budgets were used up"
@@ -283,10 +308,15 @@ fn run_seeds(has_damage: bool, min_exhausted_count: usize) {
 
 #[test]
 fn no_crash_partition_or_lost_disk_exceeds_a_budget() {
-    run_seeds(false, 5);
+    run_seeds(ExtraFault::None, 5);
 }
 
 #[test]
 fn no_damaged_journal_exceeds_a_budget() {
-    run_seeds(true, 2);
+    run_seeds(ExtraFault::Damage, 2);
+}
+
+#[test]
+fn no_restore_of_a_shard_exceeds_a_budget() {
+    run_seeds(ExtraFault::ShardRestores, 2);
 }

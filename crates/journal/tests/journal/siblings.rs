@@ -185,6 +185,32 @@ fn crash_of_either_agent_leaves_the_other_the_whole_unused_budget() {
 }
 
 #[test]
+fn restore_of_a_shard_keeps_the_fence_that_its_backup_lacks() {
+    for shard_count in [1, 2] {
+        let mut bank = TestBank::start(2, shard_count, 3);
+        let backup = bank.registers[0].clone();
+        let journal = bank.agents[1].journal.take();
+        assert_eq!(bank.exhaust_budget(0, 1), 3);
+        (bank.agents[0].journal, bank.agents[1].journal) = (None, journal);
+        bank.registers[0] = backup;
+        bank.registers[0].assume_lost_fences(7);
+        bank.settle();
+        // Another shard knows which budgets are fenced.
+        assert_eq!(
+            [1, 2].map(|borrower| bank.exhaust_budget(1, borrower)),
+            [0, shard_count - 1]
+        );
+        bank.restart_agent(0);
+        bank.settle();
+        bank.agents[0].journal = None;
+        assert_eq!(
+            [1, 3].map(|borrower| bank.exhaust_budget(1, borrower)),
+            [0, 3]
+        );
+    }
+}
+
+#[test]
 fn fixed_shares_apply_while_a_shard_is_down_too_or_both_agents_answer() {
     for running_shard_count in [1, 2] {
         let mut bank = TestBank::start(2, 2, 3);

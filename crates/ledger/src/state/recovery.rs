@@ -104,6 +104,7 @@ impl LedgerState {
         }
         for bank in self.banks.values_mut() {
             bank.lost_entry_time = None;
+            bank.sibling_register.assume_lost_fences(recovery_id);
             bank.forget_absent_webhooks();
         }
         self.lost_since = None;

@@ -7,4 +7,5 @@ mod blocks;
 mod holds;
 mod random_logs;
 mod results;
+mod sibling_registers;
 mod support;

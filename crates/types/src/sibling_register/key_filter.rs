@@ -27,6 +27,11 @@ impl KeyFilter {
     /// Most bytes of a filter.
     pub const MAX_LENGTH: usize = BYTE_COUNT;
 
+    /// Returns the filter that has every key.
+    pub fn create_saturated() -> Self {
+        Self(vec![u8::MAX])
+    }
+
     /// Returns whether the filter has every key, which is so once false matches would be frequent.
     pub fn is_saturated(&self) -> bool {
         !matches!(self.0.len(), 0 | BYTE_COUNT)
@@ -58,7 +63,7 @@ impl KeyFilter {
         if other.is_saturated()
             || self.0.iter().map(|byte| byte.count_ones()).sum::<u32>() > MAX_SET_BIT_COUNT
         {
-            self.0 = vec![u8::MAX];
+            *self = Self::create_saturated();
         }
     }
 }
