@@ -1,8 +1,11 @@
-//! Pages through a bank's terminal jobs, merging the shards by time of decision.
+//! Pages through a bank's terminal jobs, merging the shards by time of decision, and sums their fees.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
-use bulwark_messages::ledger_api::{JobBatch, JobRecord, JobScan, JobState};
+use bulwark_messages::ledger_api::{Account, FeeQuery, JobBatch, JobRecord, JobScan, JobState};
 use bulwark_types::{
     ids::{Digest, ShardId},
     time::Timestamp,
@@ -95,6 +98,49 @@ async fn try_read_page(
         missing_shards: used.list_missing_ids(),
         ..merge_batches(batches, cursor, query.period.end, query.limit)
     }))
+}
+
+/// The fees of a period.
+#[derive(Default)]
+pub struct DailyFees {
+    /// By the start of each UTC day that has a job.
+    pub days: BTreeMap<Timestamp, Account>,
+    pub missing_shards: Vec<ShardId>,
+}
+
+/// Sums the fees of the jobs that were decided in `period`.
+pub async fn sum_fees(
+    agent: &Agent,
+    period: Range<Timestamp>,
+    allows_partial: bool,
+) -> Result<DailyFees, LedgerError> {
+    let sum_shard_fees = async |id: ShardId| {
+        let (mut days, mut next_sequence) = (Vec::new(), Some(0));
+        while let Some(first_sequence) = next_sequence {
+            let query = FeeQuery {
+                period: period.clone(),
+                first_sequence,
+            };
+            let sums = agent.shards[&id].ledger.sum_fees(query).await?;
+            days.extend(sums.days);
+            next_sequence = sums.next_sequence;
+        }
+        Ok::<_, LedgerError>(days)
+    };
+    loop {
+        let used = agent.shards.fetch_used(allows_partial).await?;
+        let reads = Vec::from_iter(used.recovery_ids.keys().copied().map(sum_shard_fees));
+        let mut fees = DailyFees {
+            missing_shards: used.list_missing_ids(),
+            ..DailyFees::default()
+        };
+        for (day_start, sum) in try_join_all(reads).await?.into_iter().flatten() {
+            *fees.days.entry(day_start).or_default() += sum;
+        }
+        if (agent.shards.confirm_recovery_ids(&used.recovery_ids)).await? {
+            return Ok(fees);
+        }
+    }
 }
 
 /// Continues `scan` until it has `max_count` jobs, or all that were decided before `decided_before`.

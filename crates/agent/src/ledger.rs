@@ -13,8 +13,8 @@ use bulwark_messages::{
     ledger_api::{
         Account, BOOK_POLL_WAIT_MS, BankRequest, BankResponse, CallbackClaim, CallbackId,
         CallbackPage, CallbackPoll, CallbackRole, CommittedEntry, ContributionSpan,
-        ContributionUse, Directory, HistoryBounds, JobBatch, JobRecord, JobScan, LedgerResponse,
-        ShardSummary, WebhookSetting,
+        ContributionUse, Directory, FeeQuery, FeeSums, HistoryBounds, JobBatch, JobRecord, JobScan,
+        LedgerResponse, ShardSummary, WebhookSetting,
     },
     worker_keys::ShardConfiguration,
 };
@@ -400,6 +400,11 @@ impl Ledger {
     pub async fn scan_jobs(&self, scan: JobScan) -> Result<JobBatch, LedgerError> {
         let response = self.send_request(BankRequest::ScanJobs(scan), REQUEST_TIMEOUT);
         expect_variant!(response.await?, JobBatch)
+    }
+
+    pub async fn sum_fees(&self, query: FeeQuery) -> Result<FeeSums, LedgerError> {
+        let response = self.send_request(BankRequest::SumFees(query), REQUEST_TIMEOUT);
+        expect_variant!(response.await?, FeeSums)
     }
 
     pub async fn poll_callbacks(&self, poll: CallbackPoll) -> Result<CallbackPage, LedgerError> {

@@ -234,6 +234,26 @@ impl TestLog {
         (self.state.apply_entry(&entry, &mut self.events)).expect("encoded commands decode")
     }
 
+    /// Appends the job of `record` as decided and delivered, `delay_ms` after the previous entry.
+    pub fn append_decided_job(&mut self, delay_ms: u64, record: JobRecord) -> TerminalEntry {
+        let (bank, fee_cents) = (record.header.submitter, record.fee_cents);
+        let is_charged = record.state.is_success();
+        // A redelivery numbers an entry as a terminal transition does.
+        let sequences = vec![self.state.get_bank_sequences(bank).end];
+        let acknowledgment = Command::AcknowledgeCallbacks { bank, sequences };
+        self.append_entry(delay_ms, &[Command::Redeliver(record), acknowledgment]);
+        let bank = self.state.banks.entry(bank).or_default();
+        bank.account.settle_fee(fee_cents, is_charged);
+        bank.add_block_fee(self.now, fee_cents, is_charged);
+        let Some(Event::Terminal(entry)) = self.events.pop() else {
+            panic!("a redelivery has emitted no entry");
+        };
+        TerminalEntry {
+            is_redelivery: false,
+            ..(*entry).clone()
+        }
+    }
+
     pub(crate) fn build_next_entry(&mut self, delay_ms: u64, commands: &[Command]) -> AppliedEntry {
         self.now = self.now.add_ms(delay_ms);
         let certification = Certification {

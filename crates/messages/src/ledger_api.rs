@@ -3,7 +3,11 @@
 //! The caller's bank or group is never a field: the ledger takes it from the TLS identity. Every
 //! request is idempotent, so a client repeats it until it has a response.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{AddAssign, Range},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,7 +29,7 @@ use bulwark_types::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
         SeedTableId, WorkerId,
     },
-    job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
+    job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, Outcome, SignedResult},
     outage::OutageStatement,
     record::{LogPosition, RecordId},
     sibling_register::{SiblingRegister, SiblingWrite},
@@ -224,6 +228,26 @@ pub enum BankRequest {
     SyncHolds(Box<HoldSync>),
     /// Asks where the leader's last slow row of this submission ID waited. Answered with `CheckTiming`, from memory.
     GetCheckTiming(JobId),
+    /// Sums the fees of the jobs that `ScanJobs` lists. Answered with `FeeSums`.
+    SumFees(FeeQuery),
+}
+
+/// Selects the terminal jobs of a statement.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FeeQuery {
+    /// When they were decided.
+    pub period: Range<Timestamp>,
+    /// 0, or the `next_sequence` of the previous response.
+    pub first_sequence: u64,
+}
+
+/// The result of a [`FeeQuery`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct FeeSums {
+    /// By the start of each UTC day that has a job.
+    pub days: BTreeMap<Timestamp, Account>,
+    /// Set if `days` lacks the jobs from this sequence number on.
+    pub next_sequence: Option<u64>,
 }
 
 /// Selects terminal jobs of the caller's bank.
@@ -367,6 +391,8 @@ pub enum BankResponse {
     Holds(Box<HoldPage>),
     /// `None` if the row was not slow, or this leader does not remember it.
     CheckTiming(Option<CheckTiming>),
+    /// The response to `SumFees`.
+    FeeSums(FeeSums),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.
@@ -472,6 +498,13 @@ pub enum JobState {
     },
 }
 
+impl JobState {
+    /// Returns whether the job has ended with a verdict, for which its fee is charged.
+    pub fn is_success(&self) -> bool {
+        matches!(self, Self::Completed { result, .. } if !matches!(result.outcome, Outcome::Failed(_)))
+    }
+}
+
 /// A bank's fee totals.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -487,6 +520,30 @@ pub struct Account {
     pub charged_cents: u64,
     /// Fees of failed and expired jobs.
     pub refunded_cents: u64,
+}
+
+impl Account {
+    /// Counts a terminal job.
+    pub fn settle_fee(&mut self, fee_cents: u64, is_charged: bool) {
+        if is_charged {
+            self.charged_count += 1;
+            self.charged_cents += fee_cents;
+        } else {
+            self.refunded_count += 1;
+            self.refunded_cents += fee_cents;
+        }
+    }
+}
+
+impl AddAssign for Account {
+    fn add_assign(&mut self, other: Self) {
+        self.held_count += other.held_count;
+        self.charged_count += other.charged_count;
+        self.refunded_count += other.refunded_count;
+        self.held_cents += other.held_cents;
+        self.charged_cents += other.charged_cents;
+        self.refunded_cents += other.refunded_cents;
+    }
 }
 
 /// The leader's view of its shard, from which agents pick candidates. Not linearizable.

@@ -6,6 +6,7 @@ use jiff::fmt::temporal::Pieces;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const NANOSECONDS_PER_MS: i32 = 1_000_000;
+const MS_PER_DAY: u64 = 86_400_000;
 
 /// Milliseconds since the Unix epoch. The text form is RFC 3339 in UTC with milliseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +28,11 @@ impl Timestamp {
     /// Returns the milliseconds from `earlier` to `self`, or 0 if `earlier` is later.
     pub fn get_ms_since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
+    }
+
+    /// Returns the start of this time's UTC day.
+    pub fn truncate_to_day(self) -> Self {
+        Self(self.0 - self.0 % MS_PER_DAY)
     }
 }
 

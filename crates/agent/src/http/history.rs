@@ -10,13 +10,14 @@ use axum::{
     response::IntoResponse,
 };
 use bulwark_journal::format_date;
-use bulwark_messages::document::{FeeState, JobDocument};
+use bulwark_messages::{document::JobDocument, ledger_api::Account};
 use bulwark_types::{
     ids::ShardId,
     time::{Timestamp, deserialize_bound},
 };
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -30,7 +31,7 @@ use super::{
 use crate::{
     agent::Agent,
     cursor::Cursor,
-    history::{Page, PageQuery, read_page},
+    history::{Page, PageQuery, read_page, sum_fees},
     ledger::LedgerError,
     validation::{FieldError, check_reference},
 };
@@ -178,15 +179,19 @@ pub async fn list_checks(
     }))
 }
 
+fn acquire_scan_permit(agent: &Agent) -> Result<OwnedSemaphorePermit, Problem> {
+    (agent.scan_permits.clone().try_acquire_owned()).map_err(|_| {
+        let detail = "too many exports and statements are in progress";
+        Problem::from_overload(detail, SCAN_RETRY_AFTER_MS)
+    })
+}
+
 /// Streams the jobs of `period` page by page, holding one of the agent's scan permits.
 fn scan_jobs(
     agent: Arc<Agent>,
     period: Range<Timestamp>,
 ) -> Result<impl Stream<Item = Result<Vec<JobDocument>, Problem>>, Problem> {
-    let permit = (agent.scan_permits.clone().try_acquire_owned()).map_err(|_| {
-        let detail = "too many exports and statements are in progress";
-        Problem::from_overload(detail, SCAN_RETRY_AFTER_MS)
-    })?;
+    let permit = acquire_scan_permit(&agent)?;
     let query = PageQuery {
         period,
         reference_digest: None,
@@ -243,7 +248,7 @@ pub async fn export_checks(
 }
 
 /// The fees of some terminal jobs.
-#[derive(Default, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 struct FeeTotals {
     /// Succeeded jobs.
     charged_count: u64,
@@ -255,25 +260,28 @@ struct FeeTotals {
     refunded_cents: u64,
 }
 
-impl FeeTotals {
-    fn add_job(&mut self, job: &JobDocument) {
-        if job.fee == FeeState::Charged {
-            self.charged_count += 1;
-            self.charged_cents += job.fee_cents;
-        } else {
-            self.refunded_count += 1;
-            self.refunded_cents += job.fee_cents;
+impl From<Account> for FeeTotals {
+    fn from(fees: Account) -> Self {
+        Self {
+            charged_count: fees.charged_count,
+            charged_cents: fees.charged_cents,
+            refunded_count: fees.refunded_count,
+            refunded_cents: fees.refunded_cents,
         }
     }
 }
 
 /// The fees of the retained jobs that were decided in a period.
-#[derive(Default, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 pub struct Statement {
     /// The whole period.
     total: FeeTotals,
     /// Each UTC date that has a job, such as `2027-01-31`.
     days: BTreeMap<String, FeeTotals>,
+    /// With `allow_partial`, the shards whose fees the statement lacks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u16>>)]
+    missing_shards: Option<Vec<ShardId>>,
 }
 
 /// Returns this bank's fee statement for a period.
@@ -281,7 +289,7 @@ pub struct Statement {
     get,
     path = "/v1/statement",
     tag = "fees",
-    params(PeriodParameters),
+    params(PeriodParameters, OutageParameters),
     responses(
         (status = 200, body = Statement, description = "The statement."),
         (status = 400, description = "A parameter is malformed."),
@@ -291,15 +299,18 @@ pub struct Statement {
 pub async fn get_statement(
     State(agent): State<Arc<Agent>>,
     Parameters(period): Parameters<PeriodParameters>,
+    Parameters(OutageParameters { allow_partial }): Parameters<OutageParameters>,
 ) -> Result<Json<Statement>, Problem> {
-    let mut pages = Box::pin(scan_jobs(agent, period.get_range())?);
-    let mut statement = Statement::default();
-    while let Some(page) = pages.try_next().await? {
-        for job in page {
-            let date = format_date(job.decided_at.unwrap_or_default());
-            statement.days.entry(date).or_default().add_job(&job);
-            statement.total.add_job(&job);
-        }
+    let _permit = acquire_scan_permit(&agent)?;
+    let fees = sum_fees(&agent, period.get_range(), allow_partial).await?;
+    let (mut total, mut days) = (Account::default(), BTreeMap::new());
+    for (day_start, sum) in fees.days {
+        total += sum;
+        days.insert(format_date(day_start), sum.into());
     }
-    Ok(Json(statement))
+    Ok(Json(Statement {
+        total: total.into(),
+        days,
+        missing_shards: allow_partial.then_some(fees.missing_shards),
+    }))
 }

@@ -125,6 +125,7 @@ async fn archive_that_joins_under_load_and_faults_restores_every_job_after_the_l
 
     let has_exited = async || !cluster.reap_exited_processes().is_empty();
     wait_until("the archive leaves its epoch", has_exited).await;
+    run_successfully(directory, "install --bundle authority/public archive-0-0").await;
     cluster.spawn_process(archive).unwrap();
     let later_job = desk.run_check("later", &build_request("later")).await;
     wait_for_archive(&cluster).await;

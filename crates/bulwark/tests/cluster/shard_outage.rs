@@ -133,7 +133,7 @@ async fn banks_keep_lending_while_the_previous_owner_of_every_slot_is_down() {
         assert_unavailable(desks[1].build_submission(&key, &build_request(&key))).await;
     }
     let job_path = format!("/v1/checks/{}", early_job.job_id);
-    for path in [&job_path, "/v1/account", "/v1/checks"] {
+    for path in [&job_path, "/v1/account", "/v1/checks", "/v1/statement"] {
         assert_unavailable(desks[0].build_read(path)).await;
     }
     let new_count = issued_jobs.len() + QUERY_COUNT;
@@ -142,6 +142,9 @@ async fn banks_keep_lending_while_the_previous_owner_of_every_slot_is_down() {
     let account: Value = desks[0].fetch_json("/v1/account?allow_partial=true").await;
     assert_eq!(account["missing_shards"], json!([0]));
     assert_eq!(account["charged_count"], healthy_count);
+    let statement: Value = (desks[0].fetch_json("/v1/statement?allow_partial=true")).await;
+    assert_eq!(statement["missing_shards"], json!([0]));
+    assert_eq!(statement["total"]["charged_count"], healthy_count);
     let cursor = first_page["next_cursor"].as_str().unwrap();
     let path = format!("/v1/checks?allow_partial=true&limit=500&cursor={cursor}");
     let page: Value = desks[0].fetch_json(&path).await;

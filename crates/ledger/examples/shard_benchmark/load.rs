@@ -14,8 +14,8 @@ use bulwark_deploy::LocalCluster;
 use bulwark_ledger::testing::{build_callback_poll, build_job_id};
 use bulwark_messages::heartbeat::Heartbeat;
 use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, CallbackId, JobRecord, JobState, LedgerRequest, LedgerResponse,
-    MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
+    BankRequest, BankResponse, CallbackId, FeeQuery, JobRecord, JobState, LedgerRequest,
+    LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
 };
 use bulwark_transport::{Inbox, LedgerClient};
 use bulwark_types::{
@@ -41,6 +41,7 @@ pub const BANK_COUNT: u16 = 60;
 /// Has no callback poller, so its outbox accumulates.
 const BACKLOG_BANK: BankId = BankId(BANK_COUNT - 1);
 const TIMEOUT_MS: u32 = 3000;
+pub const DAY_MS: u64 = 86_400_000;
 /// Shorter than the agent's, so that each phase includes its acknowledgements.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -279,6 +280,24 @@ impl Load {
         .await
     }
 
+    /// Sums 30 days of each bank's prefilled history. A random start puts both ends inside blocks.
+    pub async fn read_statements(&self) -> Result<Vec<Duration>> {
+        let mut latencies = Vec::new();
+        for bank in (0..BACKLOG_BANK.0).map(BankId) {
+            let (start, from) = (Instant::now(), Timestamp(rand::random_range(0..DAY_MS)));
+            let query = FeeQuery {
+                period: from..from.add_ms(30 * DAY_MS),
+                first_sequence: 0,
+            };
+            match self.call_as_bank(bank, BankRequest::SumFees(query)).await? {
+                BankResponse::FeeSums(sums) if sums.next_sequence.is_none() => {}
+                response => bail!("unexpected {response:?}"),
+            }
+            latencies.push(start.elapsed());
+        }
+        Ok(latencies)
+    }
+
     pub async fn build_backlog(self: &Arc<Self>, phase: Phase) -> Result<()> {
         let (load, first) = (
             self.clone(),
@@ -312,7 +331,7 @@ impl Load {
         }
     }
 
-    pub async fn check_accounts(&self, retained_count: u64) -> Result<()> {
+    pub async fn check_accounts(&self) -> Result<()> {
         let mut charged_count = 0;
         for bank in (0..BANK_COUNT).map(BankId) {
             if let BankResponse::Account(account) =
@@ -321,7 +340,7 @@ impl Load {
                 charged_count += account.charged_count;
             }
         }
-        let job_count = self.count_jobs() - retained_count + self.backlog_count.load(Relaxed);
+        let job_count = self.count_jobs() + self.backlog_count.load(Relaxed);
         println!(
             "charged {charged_count} of {job_count} jobs, after {:?} refusals",
             self.refusal_count

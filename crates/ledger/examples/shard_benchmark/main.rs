@@ -46,7 +46,7 @@ struct Arguments {
     /// Keeps the store of `--retained` jobs for later runs. It must be on the file system of `TMPDIR`.
     #[arg(long)]
     history_directory: Option<PathBuf>,
-    /// Also measures long polls, status reads, a callback backlog and a restart.
+    /// Also measures long polls, status reads, statements, a callback backlog and a restart.
     #[arg(long)]
     all: bool,
 }
@@ -96,7 +96,7 @@ async fn main() -> Result<()> {
     if arguments.all {
         measure_other_operations(&cluster, &load, phase).await?;
     }
-    load.check_accounts(arguments.retained).await?;
+    load.check_accounts().await?;
     ensure!(
         cluster.reap_exited_processes().is_empty(),
         "a replica exited"
@@ -133,6 +133,7 @@ async fn measure_other_operations(
             .await?;
         }
     }
+    measure_operations(cluster, "statement of 30 days", load.read_statements()).await?;
     load.build_backlog(phase).await?;
     measure_operations(
         cluster,

@@ -13,19 +13,19 @@ use bulwark_consensus::{
     SnapshotFuture, StateMachine, StateMachineError,
 };
 use bulwark_ledger::{
-    command::Command,
-    state::Event,
-    store::{DiskStore, TerminalEntry, TerminalStore},
+    store::{DiskStore, TerminalStore},
     testing::{TestLog, build_terminal_entry},
 };
 use bulwark_types::{ids::ClusterId, time::Timestamp};
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 
-use crate::load::select_bank;
+use crate::load::{DAY_MS, select_bank};
 
 /// The jobs between two snapshots, so that the trees get the shape of a real history.
 const BATCH_COUNT: usize = 13_000;
+/// The jobs are decided at an even rate, in this time from 1970 on.
+const HISTORY_MS: u64 = 32 * DAY_MS;
 
 /// Has the same snapshot after every entry.
 struct FixedState(Bytes);
@@ -73,23 +73,9 @@ async fn write_history(directory: &Path, job_count: u64) -> Result<Bytes> {
     for first in (0..job_count).step_by(BATCH_COUNT) {
         for number in (first..job_count).take(BATCH_COUNT) {
             let mut record = build_terminal_entry(number).record;
-            let bank = select_bank(number);
-            record.header.submitter = bank;
-            // A redelivery numbers an entry as a terminal transition does.
-            let sequences = vec![log.state.get_bank_sequences(bank).end];
-            log.append_entry(
-                0,
-                &[
-                    Command::Redeliver(record),
-                    Command::AcknowledgeCallbacks { bank, sequences },
-                ],
-            );
-            if let Some(Event::Terminal(entry)) = log.events.pop() {
-                store.append_entry(Arc::new(TerminalEntry {
-                    is_redelivery: false,
-                    ..Arc::unwrap_or_clone(entry)
-                }));
-            }
+            record.header.submitter = select_bank(number);
+            let delay_ms = (number + 1) * HISTORY_MS / job_count - log.now.0;
+            store.append_entry(Arc::new(log.append_decided_job(delay_ms, record)));
         }
         store.clone().persist_entries(0).await?;
     }

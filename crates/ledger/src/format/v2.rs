@@ -151,7 +151,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
         sibling_register: Default::default(),
-        holds: Default::default(),
+        holds: Default::default(), fee_blocks: Default::default(),
         webhooks: Default::default(),
         lost_sequences: Default::default(),
         lost_entry_time: None,

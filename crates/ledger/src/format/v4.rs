@@ -177,7 +177,7 @@ define_stored_types! {
         redeliveries: Vec<(u64, u64)>,
         withdrawn_sequences: Vec<u64>,
         book: Option<BookStamp>,
-    } defaults { lost_sequences: Default::default(), lost_entry_time: None, former_decisions: Vec::new(), holds: Default::default(), sibling_register: Default::default() };
+    } defaults { lost_sequences: Default::default(), lost_entry_time: None, former_decisions: Vec::new(), holds: Default::default(), fee_blocks: Default::default(), sibling_register: Default::default() };
     struct Forwarding = slot_table::ForwardingRule {
         target: u16, share_ppm: u32; last_cutoff: u64, end_sequence: Option<u64>
     };

@@ -283,6 +283,7 @@ define_stored_types! {
         health: GroupHealth,
         earlier_discarded_block_count: u64,
     };
+    struct FeeBlock = state::fee_blocks::FeeBlock { start: u64, end: u64, day_start: u64, fees: Account };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
         sibling_register: SiblingRegister,
@@ -294,6 +295,7 @@ define_stored_types! {
         former_decisions: Vec<ResumedDecision>,
         book: BookRecord,
         holds: HoldTable,
+        fee_blocks: Vec<FeeBlock>,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {

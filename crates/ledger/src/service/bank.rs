@@ -110,6 +110,7 @@ impl Ledger {
                 self.check_contributions(bank, submitter, &spans).await?,
             ),
             BankRequest::GetAccount => BankResponse::Account(self.read_account(bank).await?),
+            BankRequest::SumFees(query) => BankResponse::FeeSums(self.sum_fees(bank, query).await?),
             BankRequest::ScanJobs(scan) => {
                 BankResponse::JobBatch(self.scan_jobs(bank, scan).await?)
             }

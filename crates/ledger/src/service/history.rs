@@ -216,9 +216,7 @@ impl Ledger {
         // After a forced recovery, the index can have a sequence number that another job now has.
         let is_selected = |entry: &TerminalEntry| {
             let digest = (entry.record.header.reference.as_ref()).map(|reference| reference.digest);
-            !entry.is_redelivery
-                && !self.is_withdrawn(entry)
-                && !self.is_lost(entry)
+            self.shared.core.lock().state.is_listed(entry)
                 && (reference_digest.is_none() || digest == reference_digest)
         };
         let (mut batch, mut skipped_count) = (JobBatch::default(), 0);

@@ -30,6 +30,7 @@ mod retention;
 mod sequencer;
 mod settings;
 mod sibling_registers;
+mod statements;
 mod submit;
 mod supplies;
 mod validation;

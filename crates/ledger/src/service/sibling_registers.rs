@@ -31,11 +31,6 @@ impl Ledger {
             Some(command) => self.propose_command(command).await.map(drop)?,
             None => self.replica.wait_for_linearizable_read().await.map(drop)?,
         }
-        let state = &self.shared.core.lock().state;
-        Ok((state
-            .banks
-            .get(&bank)
-            .map(|bank| bank.sibling_register.clone()))
-        .unwrap_or_default())
+        Ok(self.shared.core.lock().state.get_sibling_register(bank))
     }
 }

@@ -1,7 +1,7 @@
 //! One bank's fee totals and outbox.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -12,6 +12,7 @@ use bulwark_types::{
 
 use super::{
     Parameters,
+    fee_blocks::FeeBlock,
     range_set::RangeSet,
     recovery::{Decision, ResumedDecision},
 };
@@ -40,6 +41,8 @@ pub(crate) struct Bank {
     pub webhooks: BTreeMap<u8, bool>,
     pub book: BookRecord,
     pub holds: Arc<HoldTable>,
+    /// In ascending order, from version 6 on. None has a pruned entry.
+    pub fee_blocks: VecDeque<FeeBlock>,
 }
 
 impl Bank {
@@ -51,17 +54,6 @@ impl Bank {
     pub fn release_hold(&mut self, fee_cents: u64) {
         self.account.held_count -= 1;
         self.account.held_cents -= fee_cents;
-    }
-
-    pub fn settle_fee(&mut self, fee_cents: u64, is_charged: bool) {
-        let account = &mut self.account;
-        if is_charged {
-            account.charged_count += 1;
-            account.charged_cents += fee_cents;
-        } else {
-            account.refunded_count += 1;
-            account.refunded_cents += fee_cents;
-        }
     }
 
     pub fn reverse_settlement(&mut self, decision: Decision) {
@@ -158,6 +150,9 @@ impl Bank {
         self.discard_callbacks(self.pruned_count + 1);
         (self.former_decisions)
             .retain(|resumed| resumed.decision.bank_sequence > self.pruned_count);
+        let pruned_block_count =
+            (self.fee_blocks).partition_point(|block| block.start <= self.pruned_count);
+        self.fee_blocks.drain(..pruned_block_count);
         (self.lost_sequences).retain(|&sequence| sequence > self.pruned_count);
         (self.withdrawn_sequences).retain(|&sequence| sequence > self.pruned_count);
     }

@@ -150,7 +150,6 @@ impl LedgerState {
     fn finish_job(&mut self, key: JobKey, state: JobState, events: &mut Vec<Event>) {
         let job = self.remove_job(key);
         let is_charged = self.count_terminal_state(&job, &state);
-        (self.banks.entry(key.bank).or_default()).settle_fee(job.fee_cents, is_charged);
         events.push(Event::Ended(EndedJob {
             bank: key.bank,
             block_count: job.job.block_count,
@@ -160,6 +159,11 @@ impl LedgerState {
             is_deferrable: self.is_deferrable(job.cutoff, job.admitted_at),
         }));
         self.append_terminal_entry(job.build_record(state), Some(&job), events);
+        let bank = self.banks.entry(key.bank).or_default();
+        bank.account.settle_fee(job.fee_cents, is_charged);
+        if self.parameters.version >= 6 {
+            bank.add_block_fee(self.time, job.fee_cents, is_charged);
+        }
         self.record_decision(&job, is_charged);
     }
 

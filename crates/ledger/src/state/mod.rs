@@ -8,6 +8,7 @@ pub(crate) mod batch_job;
 mod batch_leases;
 mod books;
 pub mod command;
+pub(crate) mod fee_blocks;
 mod forwarding;
 mod grants;
 pub(crate) mod group;

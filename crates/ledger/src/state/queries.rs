@@ -10,6 +10,7 @@ use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord,
 use bulwark_types::{
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
     job::{Lease, SignedResult},
+    sibling_register::SiblingRegister,
     time::Timestamp,
 };
 
@@ -133,6 +134,11 @@ impl LedgerState {
     /// Returns the fee totals of `bank`.
     pub fn get_account(&self, bank: BankId) -> Account {
         (self.banks.get(&bank)).map_or_else(Account::default, |bank| bank.account)
+    }
+
+    /// Returns which agents of `bank` contribute without which.
+    pub fn get_sibling_register(&self, bank: BankId) -> SiblingRegister {
+        (self.banks.get(&bank)).map_or_else(Default::default, |bank| bank.sibling_register.clone())
     }
 
     /// Iterates over those of the bank sequence numbers `sequences` that are in the outbox of `bank`.

@@ -184,6 +184,11 @@ impl LedgerState {
                 .is_some_and(|bank| bank.withdrawn_sequences.contains(&entry.bank_sequence))
     }
 
+    /// Returns whether listings and statements have the job of `entry` at its position.
+    pub fn is_listed(&self, entry: &TerminalEntry) -> bool {
+        !entry.is_redelivery && !self.is_withdrawn(entry) && !self.is_lost(entry)
+    }
+
     /// Returns the time of the oldest decision that a restore withdraws, if the entries after this
     /// state certify those up to `commit_index`.
     pub fn find_withdrawal_time(&self, commit_index: u64) -> Option<Timestamp> {

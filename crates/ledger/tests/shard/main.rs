@@ -13,5 +13,6 @@ mod recovery;
 mod requests;
 mod settings;
 mod slots;
+mod statements;
 mod support;
 mod witness;
