@@ -150,10 +150,10 @@ impl Agent {
         self.policies.borrow().clone()
     }
 
-    /// Returns the shard of `job_id`, which may come from a client.
+    /// Returns the shard that answers for `job_id`, which may come from a client.
     pub fn find_job_shard(&self, job_id: JobId) -> Result<&Shard, LedgerError> {
         self.shards
-            .get(self.topology.borrow().get_job_shard(job_id))
+            .get_holder(self.topology.borrow().get_job_shard(job_id))
     }
 
     /// # Panics
@@ -165,7 +165,7 @@ impl Agent {
     /// Waits until the root secret may be used for `job_id`.
     pub async fn wait_for_verified_secret(&self, job_id: JobId) -> Result<(), SecretError> {
         let shard = self.topology.borrow().get_job_shard(job_id);
-        let Ok(ledger) = self.shards.get(shard).map(|shard| &shard.ledger) else {
+        let Ok(ledger) = self.shards.get_holder(shard).map(|shard| &shard.ledger) else {
             return self.secret_evidence.wait_until_verified(shard).await;
         };
         tokio::select! {

@@ -58,7 +58,7 @@ impl Host for Agent {
     }
 
     fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp> {
-        self.shards.get(shard).ok()?.get_ledger_time()
+        self.shards.get_holder(shard).ok()?.get_ledger_time()
     }
 
     fn is_isolated(&self) -> bool {
@@ -154,7 +154,7 @@ impl Host for Agent {
     ) -> Result<Vec<ContributionUse>, Refusal> {
         let call = async {
             self.shards
-                .get(shard)?
+                .get_holder(shard)?
                 .ledger
                 .check_contributions(submitter, spans)
                 .await
@@ -163,7 +163,13 @@ impl Host for Agent {
     }
 
     async fn get_history_bounds(&self, shard: ShardId) -> Result<HistoryBounds, Refusal> {
-        let call = async { self.shards.get(shard)?.ledger.get_history_bounds().await };
+        let call = async {
+            self.shards
+                .get_holder(shard)?
+                .ledger
+                .get_history_bounds()
+                .await
+        };
         call.await.map_err(|error| self.log_ledger_error(error))
     }
 }

@@ -15,8 +15,7 @@ use futures::future::try_join_all;
 use crate::{
     agent::Agent,
     cursor::{Cursor, CursorError, ShardHistory},
-    ledger::LedgerError,
-    shard::Shard,
+    ledger::{History, LedgerError},
 };
 
 /// Selects the jobs of a page.
@@ -68,30 +67,30 @@ async fn try_read_page(
     query: &PageQuery,
 ) -> Result<Option<Page>, LedgerError> {
     let used = agent.shards.fetch_used(query.allows_partial).await?;
-    let shards = Vec::from_iter(agent.shards.values());
-    let get_history = |shard: &&Shard| match used.recovery_ids.get(&shard.id) {
+    let ids = Vec::from_iter(agent.shards.list_all_ids());
+    let get_history = |id: &ShardId| match used.recovery_ids.get(id) {
         Some(&recovery_id) => ShardHistory::Known(recovery_id),
-        None if used.errors.contains_key(&shard.id) => ShardHistory::Missing,
+        None if used.errors.contains_key(id) => ShardHistory::Missing,
         None => ShardHistory::Unused,
     };
-    let histories = Vec::from_iter(shards.iter().map(get_history));
+    let histories = Vec::from_iter(ids.iter().map(get_history));
     (cursor.adopt_histories(&histories)).map_err(|error| match error {
         CursorError::HistoryChanged => LedgerError::HistoryChanged,
-        CursorError::MissingShard(index) => used.errors[&shards[index].id].clone(),
+        CursorError::MissingShard(index) => used.errors[&ids[index]].clone(),
     })?;
-    let read_batch = async |(shard, after_sequence): (&Shard, u64)| {
+    let read_batch = async |(id, after_sequence): (ShardId, u64)| {
         let scan = JobScan {
             after_sequence,
             decided_from: query.period.start,
             reference_digest: query.reference_digest,
             max_count: query.limit as u32 + 1,
         };
-        match used.recovery_ids.contains_key(&shard.id) {
-            true => scan_shard(shard, scan, query.period.end).await,
+        match used.recovery_ids.contains_key(&id) {
+            true => scan_shard(agent.shards.get_history(id)?, scan, query.period.end).await,
             false => Ok(JobBatch::default()),
         }
     };
-    let positions = shards.into_iter().zip(cursor.sequences.clone());
+    let positions = ids.into_iter().zip(cursor.sequences.clone());
     let batches = try_join_all(Vec::from_iter(positions.map(read_batch))).await?;
     let is_confirmed = (agent.shards.confirm_recovery_ids(&used.recovery_ids)).await?;
     Ok(is_confirmed.then(|| Page {
@@ -121,7 +120,7 @@ pub async fn sum_fees(
                 period: period.clone(),
                 first_sequence,
             };
-            let sums = agent.shards[&id].ledger.sum_fees(query).await?;
+            let sums = agent.shards.get_history(id)?.sum_fees(query).await?;
             days.extend(sums.days);
             next_sequence = sums.next_sequence;
         }
@@ -145,13 +144,13 @@ pub async fn sum_fees(
 
 /// Continues `scan` until it has `max_count` jobs, or all that were decided before `decided_before`.
 async fn scan_shard(
-    shard: &Shard,
+    history: History<'_>,
     mut scan: JobScan,
     decided_before: Timestamp,
 ) -> Result<JobBatch, LedgerError> {
     let mut jobs = Vec::new();
     loop {
-        let batch = shard.ledger.scan_jobs(scan).await?;
+        let batch = history.scan_jobs(scan).await?;
         scan.after_sequence = batch.scanned_sequence;
         scan.max_count = scan.max_count.saturating_sub(batch.jobs.len() as u32);
         jobs.extend(batch.jobs);

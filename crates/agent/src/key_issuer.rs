@@ -45,7 +45,8 @@ impl Agent {
                 .is_ok_and(|route| {
                     owners.contains(&topology.get_job_shard(route.submission_id))
                         && (route.previous_ids.iter())
-                            .all(|&id| answering_ids.contains(&topology.get_job_shard(id)))
+                            .map(|&id| record.find_holder(topology.get_job_shard(id)))
+                            .all(|holder| answering_ids.contains(&holder))
                 })
         })
     }

@@ -13,8 +13,8 @@ use bulwark_messages::{
     ledger_api::{
         Account, BOOK_POLL_WAIT_MS, BankRequest, BankResponse, CallbackClaim, CallbackId,
         CallbackPage, CallbackPoll, CallbackRole, CommittedEntry, ContributionSpan,
-        ContributionUse, Directory, FeeQuery, FeeSums, HistoryBounds, JobBatch, JobRecord, JobScan,
-        LedgerResponse, ShardSummary, WebhookSetting,
+        ContributionUse, Directory, FeeQuery, FeeSums, HistoryBounds, HistoryRequest, JobBatch,
+        JobRecord, JobScan, LedgerResponse, ShardSummary, WebhookSetting,
     },
     worker_keys::ShardConfiguration,
 };
@@ -368,11 +368,6 @@ impl Ledger {
             .map(drop)
     }
 
-    pub async fn get_summary(&self) -> Result<ShardSummary, LedgerError> {
-        let response = self.send_request(BankRequest::GetShardSummary, REQUEST_TIMEOUT);
-        expect_variant!(self.fail_if_down(response).await?, ShardSummary)
-    }
-
     /// Applies `write` unless it is outdated, and returns the bank's register.
     pub async fn swap_sibling_register(
         &self,
@@ -390,21 +385,6 @@ impl Ledger {
     pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {
         let response = self.send_request(BankRequest::GetGroupKeys, REQUEST_TIMEOUT);
         expect_variant!(self.fail_if_down(response).await?, GroupKeys)
-    }
-
-    pub async fn get_account(&self) -> Result<Account, LedgerError> {
-        let response = self.send_request(BankRequest::GetAccount, REQUEST_TIMEOUT);
-        expect_variant!(response.await?, Account)
-    }
-
-    pub async fn scan_jobs(&self, scan: JobScan) -> Result<JobBatch, LedgerError> {
-        let response = self.send_request(BankRequest::ScanJobs(scan), REQUEST_TIMEOUT);
-        expect_variant!(response.await?, JobBatch)
-    }
-
-    pub async fn sum_fees(&self, query: FeeQuery) -> Result<FeeSums, LedgerError> {
-        let response = self.send_request(BankRequest::SumFees(query), REQUEST_TIMEOUT);
-        expect_variant!(response.await?, FeeSums)
     }
 
     pub async fn poll_callbacks(&self, poll: CallbackPoll) -> Result<CallbackPage, LedgerError> {
@@ -431,5 +411,44 @@ impl Ledger {
             BankResponse::Done => Ok(()),
             _ => Err(LedgerError::UnexpectedResponse),
         }
+    }
+}
+
+/// Reads the terminal jobs and the totals of one shard.
+#[derive(Clone, Copy)]
+pub struct History<'a> {
+    /// The shard that has them.
+    pub ledger: &'a Ledger,
+    /// Set if that is the heir of this removed shard.
+    pub origin: Option<ShardId>,
+}
+
+impl History<'_> {
+    async fn send_request(self, request: HistoryRequest) -> Result<BankResponse, LedgerError> {
+        let request = match self.origin {
+            Some(origin) => BankRequest::ReadImported(origin, request),
+            None => request.into(),
+        };
+        self.ledger.send_request(request, REQUEST_TIMEOUT).await
+    }
+
+    pub async fn get_summary(self) -> Result<ShardSummary, LedgerError> {
+        let response = self.send_request(HistoryRequest::GetShardSummary);
+        expect_variant!(self.ledger.fail_if_down(response).await?, ShardSummary)
+    }
+
+    pub async fn get_account(self) -> Result<Account, LedgerError> {
+        let response = self.send_request(HistoryRequest::GetAccount);
+        expect_variant!(response.await?, Account)
+    }
+
+    pub async fn scan_jobs(self, scan: JobScan) -> Result<JobBatch, LedgerError> {
+        let response = self.send_request(HistoryRequest::ScanJobs(scan));
+        expect_variant!(response.await?, JobBatch)
+    }
+
+    pub async fn sum_fees(self, query: FeeQuery) -> Result<FeeSums, LedgerError> {
+        let response = self.send_request(HistoryRequest::SumFees(query));
+        expect_variant!(response.await?, FeeSums)
     }
 }

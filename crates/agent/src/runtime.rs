@@ -1,7 +1,7 @@
 //! Starts and stops an agent's tasks.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -13,7 +13,10 @@ use anyhow::bail;
 use bulwark_messages::ledger_api::WebhookSetting;
 use bulwark_node::{NodeContext, agent_config::PositionSourceConfig};
 use bulwark_transport::Channel;
-use bulwark_types::{ids::NodeId, topology::Topology};
+use bulwark_types::{
+    ids::{NodeId, ShardId},
+    topology::Topology,
+};
 use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -147,15 +150,50 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     hand_over_budget(&agent).await;
     background_tasks.shutdown().await;
     agent.contributor.journal.close().await;
-    let mut shard_tasks = match early_result {
+    let shard_tasks = match early_result {
         Ok(result) => result?,
         Err(_) => dispatchers.await?,
     };
-    shard_tasks.shutdown().await;
+    for mut tasks in shard_tasks {
+        tasks.shutdown().await;
+    }
     Ok(())
 }
 
-/// Starts the tasks of each shard of any revision of `topology`. After the shutdown it waits for the
+/// The tasks that end with a shard's removal.
+#[derive(Default)]
+struct ShardTasks {
+    /// Ends by itself after the shutdown.
+    dispatcher: JoinSet<()>,
+    others: JoinSet<()>,
+}
+
+impl ShardTasks {
+    fn spawn(
+        agent: &Arc<Agent>,
+        id: ShardId,
+        webhook: Option<Arc<Webhook>>,
+        webhook_setting: WebhookSetting,
+        on_directory: impl Fn() + Send + 'static,
+    ) -> Self {
+        let mut tasks = Self::default();
+        let (others, poller) = (&mut tasks.others, agent.clone());
+        others.spawn(exchange_books_forever(agent.clone(), id));
+        others.spawn(send_heartbeats_forever(agent.clone(), id));
+        others.spawn(report_policies_forever(agent.clone(), id));
+        others.spawn(async move { poller.shards[&id].poll_directory(on_directory).await });
+        others.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));
+        if let Some(webhook) = webhook {
+            let agent = agent.clone();
+            tasks.dispatcher.spawn(async move {
+                deliver_callbacks(&agent, &agent.shards[&id], &webhook).await;
+            });
+        }
+        tasks
+    }
+}
+
+/// Runs the tasks of each shard of any revision of `topology`, until its removal. After the shutdown it waits for the
 /// delivery of callbacks to stop, and returns the other tasks.
 async fn run_shard_tasks(
     agent: Arc<Agent>,
@@ -163,28 +201,34 @@ async fn run_shard_tasks(
     webhook: Option<Arc<Webhook>>,
     webhook_setting: WebhookSetting,
     on_directory: impl Fn() + Clone + Send + 'static,
-) -> JoinSet<()> {
-    let (mut background_tasks, mut dispatchers) = (JoinSet::new(), JoinSet::new());
-    let mut started_ids = BTreeSet::new();
+) -> Vec<JoinSet<()>> {
+    let (mut shard_tasks, mut secret_scans) = (BTreeMap::<_, ShardTasks>::new(), JoinSet::new());
+    let mut scanned_ids = BTreeSet::new();
     let mut record = agent.network.get_records().subscribe();
     loop {
         (agent.shards).connect_shards(&topology.borrow_and_update(), &agent.network);
         agent.holds.add_shards(agent.shards.list_used_ids());
-        let ids = agent.shards.values().map(|shard| shard.id);
-        for id in ids.filter(|&id| started_ids.insert(id)) {
-            background_tasks.spawn(verify_root_secret(agent.clone(), id));
-            background_tasks.spawn(exchange_books_forever(agent.clone(), id));
-            background_tasks.spawn(send_heartbeats_forever(agent.clone(), id));
-            background_tasks.spawn(report_policies_forever(agent.clone(), id));
-            let (poller, on_directory) = (agent.clone(), on_directory.clone());
-            background_tasks
-                .spawn(async move { poller.shards[&id].poll_directory(on_directory).await });
-            background_tasks.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));
-            if let Some(webhook) = webhook.clone() {
-                let agent = agent.clone();
-                dispatchers.spawn(async move {
-                    deliver_callbacks(&agent, &agent.shards[&id], &webhook).await;
+        for id in agent.shards.list_all_ids() {
+            if scanned_ids.insert(id) {
+                secret_scans.spawn(verify_root_secret(agent.clone(), id));
+            }
+            if !agent.get_record().is_removed(id) {
+                shard_tasks.entry(id).or_insert_with(|| {
+                    ShardTasks::spawn(
+                        &agent,
+                        id,
+                        webhook.clone(),
+                        webhook_setting,
+                        on_directory.clone(),
+                    )
                 });
+            } else if let Ok(shard) = agent.shards.get(id) {
+                if let Some(mut tasks) = shard_tasks.remove(&id) {
+                    tasks.dispatcher.shutdown().await;
+                    tasks.others.shutdown().await;
+                }
+                shard.disconnect();
+                (agent.book_agreement).send_modify(|agreement| agreement.remove_shard(id));
             }
         }
         let change = agent.shutdown.run_until_cancelled(async {
@@ -194,8 +238,12 @@ async fn run_shard_tasks(
             }
         });
         if !matches!(change.await, Some(Ok(()))) {
-            dispatchers.join_all().await;
-            return background_tasks;
+            let mut remaining_tasks = vec![secret_scans];
+            for tasks in shard_tasks.into_values() {
+                tasks.dispatcher.join_all().await;
+                remaining_tasks.push(tasks.others);
+            }
+            return remaining_tasks;
         }
         agent.shards.values().for_each(Shard::request_refresh);
     }

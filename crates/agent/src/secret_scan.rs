@@ -19,7 +19,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The first job usually decides, so the pages double from one job up to this size.
 const MAX_PAGE_SIZE: u32 = 512;
 
-async fn compare_with_jobs(agent: &Agent, shard: &Shard) -> Result<Finding, LedgerError> {
+async fn compare_with_jobs(agent: &Agent, shard_id: ShardId) -> Result<Finding, LedgerError> {
     let (secret, topology) = (agent.get_secret(), agent.get_topology());
     let entry = topology.banks.get(&agent.bank);
     let last_lost_deadline = entry.and_then(|entry| entry.get_last_lost_deadline());
@@ -38,7 +38,7 @@ async fn compare_with_jobs(agent: &Agent, shard: &Shard) -> Result<Finding, Ledg
         max_count: 1,
     };
     loop {
-        let batch = shard.ledger.scan_jobs(scan).await?;
+        let batch = agent.shards.get_history(shard_id)?.scan_jobs(scan).await?;
         let is_final = (batch.jobs.iter()).any(|(_, record)| {
             comparison.add_job(record, agent.may_have_lost_secret(&record.header))
         });
@@ -52,13 +52,14 @@ async fn compare_with_jobs(agent: &Agent, shard: &Shard) -> Result<Finding, Ledg
 
 /// Records the finding of `shard_id`, and keeps `/readyz` failing while no request may use the secret.
 pub async fn verify_root_secret(agent: Arc<Agent>, shard_id: ShardId) {
-    let (shard, evidence) = (&agent.shards[&shard_id], &agent.secret_evidence);
+    let evidence = &agent.secret_evidence;
+    let is_ready = || agent.shards.get_holder(shard_id).is_ok_and(Shard::is_ready);
     evidence.report_fault(&agent.readiness);
     loop {
-        let (files, was_ready) = ((agent.get_secret(), agent.get_topology()), shard.is_ready());
-        let finding = match compare_with_jobs(&agent, shard).await {
+        let (files, was_ready) = ((agent.get_secret(), agent.get_topology()), is_ready());
+        let finding = match compare_with_jobs(&agent, shard_id).await {
             Ok(finding) => finding,
-            Err(error) if was_ready && shard.is_ready() => Finding::ScanFailed(error.to_string()),
+            Err(error) if was_ready && is_ready() => Finding::ScanFailed(error.to_string()),
             Err(error) => Finding::Unavailable(error.to_string()),
         };
         if evidence.record_finding(shard_id, finding.clone()) {

@@ -105,7 +105,7 @@ impl Shard {
     /// Refreshes the directory forever, and calls `on_refresh` after each attempt.
     pub async fn poll_directory(&self, on_refresh: impl Fn()) {
         let liveness = &self.ledger.liveness;
-        let gauge = metrics::gauge!("bulwark_agent_is_shard_down", "shard" => self.id.to_string());
+        let gauge = self.get_outage_gauge();
         loop {
             let sent_at = Instant::now();
             let is_ready = self.refresh_directory().await.unwrap_or_else(|error| {
@@ -132,6 +132,16 @@ impl Shard {
             };
             drop(timeout(interval, wait_for_request).await);
         }
+    }
+
+    fn get_outage_gauge(&self) -> metrics::Gauge {
+        metrics::gauge!("bulwark_agent_is_shard_down", "shard" => self.id.to_string())
+    }
+
+    /// Stops watching this shard, which has been removed. Call it after its tasks have ended.
+    pub fn disconnect(&self) {
+        self.ledger.client.stop_watching();
+        self.get_outage_gauge().set(0);
     }
 
     async fn wait_for_suspicion(&self) {
@@ -256,9 +266,13 @@ impl Shard {
     /// Adds the shard's keys to the key set. A key never changes, so the ledger is read only while one is missing.
     pub async fn fetch_missing_keys(&self, topology: &Topology) -> Result<(), LedgerError> {
         let keys = self.key_set.get_keys();
-        let is_complete = topology
-            .list_shard_groups(self.id)
-            .all(|(group, _)| keys.contains_key(&group));
+        let record = self.records.get_record();
+        let imported_groups = (topology.removed_shards.iter())
+            .filter(|&(&shard, _)| record.find_holder(shard) == self.id)
+            .flat_map(|(_, groups)| groups.iter().copied());
+        let is_complete = (topology.list_shard_groups(self.id).map(|(group, _)| group))
+            .chain(imported_groups)
+            .all(|group| keys.contains_key(&group));
         let is_recent = self
             .keys_read_at
             .lock()

@@ -1,4 +1,4 @@
-//! The ledger's shards, to which the topology can add, and which of them can have jobs.
+//! The ledger's shards, to which the topology can add, which of them can have jobs, and which answers for a removed one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 
 use crate::{
     key_set::KeySet,
-    ledger::{Ledger, LedgerError},
+    ledger::{History, Ledger, LedgerError},
     settled_revision::SettledRevision,
     shard::Shard,
 };
@@ -77,14 +77,37 @@ impl Shards {
         Ok(shard.ok_or(LedgerError::UnknownShard(id))?)
     }
 
-    /// Iterates over all shards, used or not, in ascending order.
-    pub fn values(&self) -> impl Iterator<Item = &Shard> {
-        (self.slots.values()).filter_map(|slot| slot.get().map(Box::as_ref))
+    /// Returns the shard that answers for the jobs of shard `id`.
+    pub fn get_holder(&self, id: ShardId) -> Result<&Shard, LedgerError> {
+        self.get(self.records.get_record().find_holder(id))
     }
 
-    /// Returns the shards that the newest record shows to be used, which this agent may not know.
+    pub fn get_history(&self, id: ShardId) -> Result<History<'_>, LedgerError> {
+        let holder = self.get_holder(id)?;
+        Ok(History {
+            ledger: &holder.ledger,
+            origin: (holder.id != id).then_some(id),
+        })
+    }
+
+    /// Iterates over all shards that are not removed, used or not, in ascending order.
+    pub fn values(&self) -> impl Iterator<Item = &Shard> {
+        let record = self.records.get_record();
+        (self.slots.values())
+            .filter_map(|slot| slot.get().map(Box::as_ref))
+            .filter(move |shard| !record.is_removed(shard.id))
+    }
+
+    /// Returns the shards of [`Self::values`], and the removed ones.
+    pub fn list_all_ids(&self) -> BTreeSet<ShardId> {
+        let mut ids = BTreeSet::from_iter(self.values().map(|shard| shard.id));
+        ids.extend(self.records.get_record().list_removed_shards());
+        ids
+    }
+
+    /// Returns the shards that the newest record shows to be used and not removed, which this agent may not know.
     pub fn list_used_ids(&self) -> BTreeSet<ShardId> {
-        self.records.get_record().slots.list_used_shards()
+        self.records.get_record().list_serving_shards()
     }
 
     /// Iterates over the known shards of [`Self::list_used_ids`].
@@ -107,24 +130,32 @@ impl Shards {
         (self.settled_revision).raise_revision(revisions.min().unwrap_or(0));
     }
 
+    pub fn list_histories(
+        &self,
+        ids: impl Iterator<Item = ShardId>,
+    ) -> Result<Vec<History<'_>>, LedgerError> {
+        ids.map(|id| self.get_history(id)).collect()
+    }
+
     /// Returns every shard that has acknowledged a job before this call. With `allows_partial`, one answer suffices.
     pub async fn fetch_used(&self, allows_partial: bool) -> Result<UsedShards, LedgerError> {
         loop {
             let slots = &self.records.get_record().slots;
-            let shards = (slots.list_used_shards().into_iter().map(|id| self.get(id)))
-                .collect::<Result<Vec<_>, _>>()?;
-            let reads = Vec::from_iter(shards.iter().map(|shard| shard.ledger.get_summary()));
-            let (mut used, mut newer_shard) = (UsedShards::default(), None);
-            for (shard, result) in shards.into_iter().zip(join_all(reads).await) {
+            let ids = slots.list_used_shards();
+            let histories = self.list_histories(ids.iter().copied())?;
+            let reads = Vec::from_iter(histories.iter().map(|history| history.get_summary()));
+            let (mut used, mut newer_ledger) = (UsedShards::default(), None);
+            let results = join_all(reads).await;
+            for ((id, history), result) in ids.into_iter().zip(histories).zip(results) {
                 match result {
                     Ok(summary) => {
-                        used.recovery_ids.insert(shard.id, summary.recovery_id);
+                        used.recovery_ids.insert(id, summary.recovery_id);
                         // A new owner has a job only after a previous one has logged the move.
                         if summary.slot_revision > slots.get_revision() {
-                            newer_shard = Some(shard);
+                            newer_ledger = Some(history.ledger);
                         }
                     }
-                    Err(error) => drop(used.errors.insert(shard.id, error)),
+                    Err(error) => drop(used.errors.insert(id, error)),
                 }
             }
             if (!allows_partial || used.recovery_ids.is_empty())
@@ -132,10 +163,10 @@ impl Shards {
             {
                 return Err(error);
             }
-            let Some(shard) = newer_shard else {
+            let Some(ledger) = newer_ledger else {
                 return Ok(used);
             };
-            shard.ledger.client.exchange_records().await;
+            ledger.client.exchange_records().await;
             if self.records.get_record().slots.get_revision() == slots.get_revision() {
                 return Err(LedgerError::OutdatedRecord);
             }
@@ -148,7 +179,8 @@ impl Shards {
         &self,
         recovery_ids: &BTreeMap<ShardId, u64>,
     ) -> Result<bool, LedgerError> {
-        let reads = Vec::from_iter(recovery_ids.keys().map(|id| self[id].ledger.get_summary()));
+        let histories = self.list_histories(recovery_ids.keys().copied())?;
+        let reads = Vec::from_iter(histories.into_iter().map(History::get_summary));
         let summaries = try_join_all(reads).await?;
         Ok((summaries.iter().map(|summary| &summary.recovery_id)).eq(recovery_ids.values()))
     }

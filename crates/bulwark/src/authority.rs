@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context;
 use bulwark_deploy::{
     Authority, DeployError, JoinRequest, Plan, ProcessDirectory, PublicBundle, RotationRequest,
-    files,
+    files, find_heir, list_successors,
 };
 use bulwark_types::{
     ids::{BankId, Digest, GroupId, NodeId, ShardId},
@@ -22,7 +22,7 @@ use bulwark_types::{
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
 
-use self::preconditions::{StatusArguments, check_bank, check_policy, check_shards};
+use self::preconditions::{StatusArguments, check_bank, check_import, check_policy, check_shards};
 use crate::{
     adopt::{ShardCopy, adopt_cluster},
     runtime::describe_topology,
@@ -111,6 +111,27 @@ pub enum AuthorityCommand {
     Rebalance {
         #[command(flatten)]
         location: Location,
+        #[command(flatten)]
+        status: StatusArguments,
+    },
+    /// Give a shard's slots to the others, and have one of them import its jobs.
+    RetireShard {
+        #[command(flatten)]
+        location: Location,
+        /// The shard's number.
+        shard: u16,
+        /// The shard that imports the jobs. The default is the lowest other one.
+        #[arg(long, value_name = "SHARD")]
+        heir: Option<u16>,
+        #[command(flatten)]
+        status: StatusArguments,
+    },
+    /// Remove a retired shard's processes. With --force, its jobs are lost unless its heir has imported them.
+    RemoveShard {
+        #[command(flatten)]
+        location: Location,
+        /// The shard's number.
+        shard: u16,
         #[command(flatten)]
         status: StatusArguments,
     },
@@ -237,6 +258,8 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         | Remove { location, .. }
         | Replace { location, .. }
         | Rebalance { location, .. }
+        | RetireShard { location, .. }
+        | RemoveShard { location, .. }
         | ActivatePolicy { location, .. }
         | Configure { location, .. }
         | PinRootSecret { location, .. }
@@ -290,6 +313,13 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
             authority.replace_processes(&requests, lost_secret_used_until)?
         }
         Rebalance { status, .. } => rebalance_slots(&authority, &status)?,
+        RetireShard {
+            shard,
+            heir,
+            status,
+            ..
+        } => retire_shard(&authority, &status, ShardId(shard), heir.map(ShardId))?,
+        RemoveShard { shard, status, .. } => remove_shard(&authority, &status, ShardId(shard))?,
         ActivatePolicy { status, policy, .. } => {
             activate_policy(&authority, &status, &Policy::load(&policy)?)?
         }
@@ -439,6 +469,40 @@ fn rebalance_slots(authority: &Authority, status: &StatusArguments) -> anyhow::R
     let (topology, record) = (bundle.read_topology()?, bundle.read_record()?);
     status.check_status(|status| check_shards(status, &topology, &record, &shards))?;
     authority.rebalance_slots()?;
+    print_slot_counts(bundle)
+}
+
+fn retire_shard(
+    authority: &Authority,
+    status: &StatusArguments,
+    shard: ShardId,
+    heir: Option<ShardId>,
+) -> anyhow::Result<()> {
+    let bundle = &authority.bundle;
+    let (topology, record) = (bundle.read_topology()?, bundle.read_record()?);
+    let successors = list_successors(&topology, &record, shard)?;
+    status.check_status(|status| check_shards(status, &topology, &record, &successors))?;
+    authority.retire_shard(shard, heir)?;
+    let heir = find_heir(&*bundle.read_record()?, shard)?;
+    println!(
+        "shard {heir} imports the jobs of shard {shard}, which must keep running until it is removed"
+    );
+    print_slot_counts(bundle)
+}
+
+fn remove_shard(
+    authority: &Authority,
+    status: &StatusArguments,
+    shard: ShardId,
+) -> anyhow::Result<()> {
+    let heir = find_heir(&*authority.bundle.read_record()?, shard)?;
+    status.check_status(|status| check_import(status, shard, heir))?;
+    authority.remove_shard(shard)?;
+    println!("stop the processes of shard {shard} once every agent has this revision");
+    Ok(())
+}
+
+fn print_slot_counts(bundle: &PublicBundle) -> anyhow::Result<()> {
     for (shard, slots) in bundle.read_record()?.slots.list_owned_slots() {
         println!("shard {shard} owns {} of 65536 slots", slots.len());
     }

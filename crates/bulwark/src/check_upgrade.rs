@@ -110,7 +110,7 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
         NodeId::Agent(_) => {
             println!("note: the firewalls must let this agent connect to every group's members")
         }
-        NodeId::Worker(_) => {}
+        NodeId::Worker(_) | NodeId::Archive(_) => {}
     }
     println!("{node} is ready for the upgrade");
     Ok(())

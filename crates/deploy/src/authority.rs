@@ -5,6 +5,7 @@ mod members;
 mod record;
 mod resync;
 mod retired_keys;
+mod retirement;
 mod rollouts;
 mod rotation;
 
@@ -24,6 +25,7 @@ use bulwark_types::{
 };
 use rcgen::PublicKeyData;
 
+pub use self::retirement::{find_heir, list_successors};
 use self::{keys::record_lost_secret, record::activate_first_policy};
 use crate::{
     DeployError, JoinRequest, JoinRole, Plan, PublicBundle,
@@ -76,6 +78,7 @@ impl Authority {
             groups: BTreeMap::new(),
             spares: BTreeMap::new(),
             archives: BTreeMap::new(),
+            removed_shards: BTreeMap::new(),
             shard_table: Vec::new(),
             rotation: None,
             removed_banks: BTreeMap::new(),

@@ -22,6 +22,9 @@
 //! exchange that shows it this one. The exception is a charge that was released unconfirmed, so each
 //! exchange reports the highest such timestamp, and charges up to it always count.
 //!
+//! A shard leaves "every shard" once another register includes its final rows. An agent that reads such a
+//! register gives up all of its grants, since they may have been incomplete.
+//!
 //! A row also has its agent's sequence number. An agent whose journal is below it has lost charges, and
 //! neither charges nor confirms anything until it has exchanged with every sibling.
 
@@ -111,6 +114,7 @@ pub struct Siblings {
     shards: BTreeMap<ShardId, Option<ShardState>>,
     /// The shards whose last request has failed.
     failed_shards: BTreeSet<ShardId>,
+    retired_shards: BTreeSet<ShardId>,
 }
 
 fn get_mode(register: &SiblingRegister, agent_index: u8, sibling_index: u8) -> Option<SiblingMode> {
@@ -146,6 +150,7 @@ impl Siblings {
             requested_keys: KeyFilter::default(),
             shards: BTreeMap::new(),
             failed_shards: BTreeSet::new(),
+            retired_shards: BTreeSet::new(),
         }
     }
 
@@ -173,7 +178,22 @@ impl Siblings {
     }
 
     pub fn add_shard(&mut self, shard: ShardId) {
-        self.shards.entry(shard).or_default();
+        if !self.is_retired(shard) {
+            self.shards.entry(shard).or_default();
+        }
+    }
+
+    pub fn is_retired(&self, shard: ShardId) -> bool {
+        self.retired_shards.contains(&shard)
+    }
+
+    fn retire_shard(&mut self, shard: ShardId) {
+        self.failed_shards.remove(&shard);
+        if self.retired_shards.insert(shard) && self.shards.remove(&shard).is_some() {
+            for state in self.shards.values_mut().flatten() {
+                (state.granted_modes, state.pending_write) = ([Attached; _], None);
+            }
+        }
     }
 
     pub fn is_verified(&self) -> bool {
@@ -524,12 +544,18 @@ impl Siblings {
     }
 
     pub fn record_shard_failure(&mut self, shard: ShardId) {
-        self.failed_shards.insert(shard);
+        if !self.is_retired(shard) {
+            self.failed_shards.insert(shard);
+        }
     }
 
     /// Records the `register` that `shard` had after the last planned write. Returns whether it shows
     /// that the journal is outdated.
     pub fn record_register(&mut self, shard: ShardId, register: SiblingRegister) -> bool {
+        if self.is_retired(shard) {
+            return false;
+        }
+        (register.retired_shards.iter()).for_each(|&retired| self.retire_shard(retired));
         let (previous, row) = (
             self.shards.remove(&shard).flatten(),
             register.rows.get(&self.agent_index),

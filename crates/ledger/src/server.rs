@@ -98,6 +98,11 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
         async move { match sequencer_ledger.run_sequencer().await {} },
         client_runtime,
     );
+    let (heir, network) = (ledger.clone(), context.network.clone());
+    clients.spawn_on(
+        async move { match heir.import_shards_forever(&network).await {} },
+        client_runtime,
+    );
     let mut requests = JoinSet::new();
     let peers = ShardNetwork::new(&context, shard, Channel::Raft);
     let epoch_end = wait_for_epoch_end(

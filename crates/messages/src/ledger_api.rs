@@ -27,7 +27,7 @@ use bulwark_types::{
     hold_table::{HoldPage, HoldSync},
     ids::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
-        SeedTableId, WorkerId,
+        SeedTableId, ShardId, WorkerId,
     },
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, Outcome, SignedResult},
     outage::OutageStatement,
@@ -71,6 +71,41 @@ pub enum LedgerRequest {
         /// The input's digest.
         digest: Digest,
     },
+    /// A replica of this retired shard's heir asks for the next page. Answered with [`LedgerResponse::Exported`].
+    Export(ExportCursor),
+}
+
+/// How much of a retired shard its heir has imported.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportCursor {
+    /// The retired shard's. With another one, the export starts again.
+    pub recovery_id: u64,
+    /// The next page.
+    pub position: ExportPosition,
+}
+
+/// The pages of an export, in their order. Each names the lowest bank or number that it can have.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExportPosition {
+    /// The list of histories.
+    #[default]
+    Start,
+    /// A bank's holds and registers.
+    Registers {
+        /// The bank.
+        bank: BankId,
+        /// The number of a hold's entry.
+        entry_number: u64,
+    },
+    /// A bank's totals in one history.
+    Totals {
+        /// The bank.
+        bank: BankId,
+        /// The history's lowest sequence number.
+        base: u64,
+    },
+    /// The terminal entries from this sequence number on.
+    Entries(u64),
 }
 
 /// A replica's response.
@@ -106,6 +141,8 @@ pub enum LedgerResponse {
     VoterStatus(bool),
     /// `None` if the agent does not answer, or no longer has the input.
     Input(Option<BatchInput>),
+    /// The command that imports one page, in the ledger's stored format.
+    Exported(Bytes),
 }
 
 /// The sender's newest cluster record.
@@ -230,6 +267,29 @@ pub enum BankRequest {
     GetCheckTiming(JobId),
     /// Sums the fees of the jobs that `ScanJobs` lists. Answered with `FeeSums`.
     SumFees(FeeQuery),
+    /// Reads the history of a removed shard, for which this one answers.
+    ReadImported(ShardId, HistoryRequest),
+}
+
+/// The requests that read one shard's history. Each is answered like the [`BankRequest`] of its name.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`BankRequest` describes the variants")]
+pub enum HistoryRequest {
+    GetShardSummary,
+    GetAccount,
+    ScanJobs(JobScan),
+    SumFees(FeeQuery),
+}
+
+impl From<HistoryRequest> for BankRequest {
+    fn from(request: HistoryRequest) -> Self {
+        match request {
+            HistoryRequest::GetShardSummary => Self::GetShardSummary,
+            HistoryRequest::GetAccount => Self::GetAccount,
+            HistoryRequest::ScanJobs(scan) => Self::ScanJobs(scan),
+            HistoryRequest::SumFees(query) => Self::SumFees(query),
+        }
+    }
 }
 
 /// Selects the terminal jobs of a statement.
@@ -570,6 +630,18 @@ pub struct Directory {
     /// The shard retains no job that it admitted under an earlier revision of the slot table.
     #[serde(default)]
     pub min_slot_revision: u64,
+    /// The retired shards whose jobs this one has, or is importing.
+    #[serde(default)]
+    pub imports: BTreeMap<ShardId, ImportStatus>,
+}
+
+/// What a shard has of a retired one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportStatus {
+    /// Whether the retired shard can be removed without a loss.
+    pub is_complete: bool,
+    /// Its retained terminal entries.
+    pub entry_count: u64,
 }
 
 /// One policy as the leader sees it.

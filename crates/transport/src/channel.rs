@@ -9,7 +9,7 @@ const MIB: usize = 1 << 20;
 pub enum Channel {
     /// Between the replicas of one shard, and to them from its archives.
     Raft,
-    /// From any bank, a worker or replica of the shard, or a replica of an earlier shard, to a replica.
+    /// From any bank or replica, or a worker of the shard, to a replica.
     Ledger,
     /// From any bank, or a worker or replica of the shard, to a replica: calls that carry sealed inputs.
     Inputs,
@@ -76,10 +76,11 @@ impl Channel {
         let is_role_allowed = match (self, client, server) {
             (Self::Batch, _, Worker(worker)) if worker.is_spare() => false,
             (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
+            | (Self::Ledger, Ledger(_), Ledger(_))
             | (Self::Agent, Agent(_), Agent(_))
             | (Self::Batch, Ledger(_), Agent(_))
             | (Self::Batch, Agent(_), Worker(_)) => true,
-            (Self::Raft | Self::Ledger | Self::Inputs, Ledger(_), Ledger(_))
+            (Self::Raft | Self::Inputs, Ledger(_), Ledger(_))
             | (Self::Ledger | Self::Inputs, Worker(_), Ledger(_))
             | (Self::Raft | Self::Ledger, Archive(_), Ledger(_))
             | (Self::Batch, Ledger(_), Worker(_))

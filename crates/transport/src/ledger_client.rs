@@ -64,7 +64,7 @@ pub struct LedgerError {
 #[derive(Clone)]
 pub struct LedgerClient {
     tracker: Arc<LeaderTracker>,
-    _watch_tasks: Arc<JoinSet<()>>,
+    watch_tasks: Arc<Mutex<JoinSet<()>>>,
 }
 
 struct LeaderTracker {
@@ -196,8 +196,13 @@ impl LedgerClient {
             .collect();
         Self {
             tracker,
-            _watch_tasks: Arc::new(tasks),
+            watch_tasks: Arc::new(Mutex::new(tasks)),
         }
+    }
+
+    /// Stops following the leader, for all clones.
+    pub fn stop_watching(&self) {
+        self.watch_tasks.lock().abort_all();
     }
 
     /// Returns the newest leader that any replica has named.

@@ -59,6 +59,7 @@ async fn each_role_is_refused_on_every_other_roles_channel() {
         "ledger:0:1 raft ledger:0:0",
         "ledger:0:1 ledger ledger:0:0",
         "ledger:0:1 inputs ledger:0:0",
+        "ledger:1:1 ledger ledger:0:0",
         "worker:1:1 ledger ledger:0:0",
         "worker:1:1 inputs ledger:0:0",
         "bank:bank-01 batch worker:0:0",

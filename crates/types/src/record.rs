@@ -8,6 +8,7 @@ mod adoption;
 mod keys;
 mod members;
 mod recovery;
+mod retirement;
 mod signed;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ pub use self::{
     keys::{KEY_SET_FILE, KeyError, KeySetFile},
     members::{Member, MemberRole, NoBookStatement},
     recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
+    retirement::Retirement,
     signed::{AuthorityKey, SignedRecord},
 };
 use crate::{
@@ -65,6 +67,9 @@ pub struct ClusterRecord {
     pub adopted_recoveries: BTreeMap<ShardId, Vec<AdoptedRecovery>>,
     /// The present and previous owners of each idempotency key.
     pub slots: SlotTable,
+    /// The shards that have left or are leaving.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retirements: BTreeMap<ShardId, Retirement>,
     /// The version in force of each policy, by name.
     pub policies: BTreeMap<String, ActivePolicy>,
     /// The groups' public keys, as far as the authority has recorded them.
@@ -179,6 +184,7 @@ impl ClusterRecord {
             recoveries: BTreeMap::new(),
             adopted_recoveries: BTreeMap::new(),
             slots: SlotTable::new(topology.shard_table.clone()),
+            retirements: BTreeMap::new(),
             policies: BTreeMap::new(),
             group_keys: BTreeMap::new(),
             key_retirements: BTreeMap::new(),
@@ -236,6 +242,12 @@ impl ClusterRecord {
             &previous.recoveries,
             &self.recoveries,
             |old, new| new.starts_with(old),
+        )?;
+        check_entries(
+            "the retirement of shard",
+            &previous.retirements,
+            &self.retirements,
+            |old, new| new.heir == old.heir && new.is_removed >= old.is_removed,
         )?;
         check_entries("policy", &previous.policies, &self.policies, |old, new| {
             new.version >= old.version

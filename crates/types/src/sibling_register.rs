@@ -4,12 +4,12 @@
 
 mod key_filter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::key_filter::KeyFilter;
-use crate::MAX_AGENT_COUNT;
+use crate::{MAX_AGENT_COUNT, ids::ShardId};
 
 /// What an agent declares about one sibling.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub struct SiblingRegister {
     pub version: u64,
     /// By the agent's index.
     pub rows: BTreeMap<u8, SiblingRow>,
+    /// The shards that accept no further write, and whose rows this register includes.
+    pub retired_shards: BTreeSet<ShardId>,
 }
 
 /// Replaces the caller's row if no other write has been applied since it read the register.
@@ -58,6 +60,19 @@ impl SiblingRegister {
             self.version += 1;
             self.rows.insert(agent_index, write.row);
         }
+    }
+
+    /// Adds the final `register` of `retired_shard`. Each row becomes the stricter of the two.
+    pub fn absorb_register(&mut self, register: &Self, retired_shard: ShardId) {
+        self.version += 1;
+        for (&index, other) in &register.rows {
+            let row = self.rows.entry(index).or_insert_with(|| other.clone());
+            row.sequence = row.sequence.max(other.sequence);
+            row.modes = std::array::from_fn(|index| row.modes[index].max(other.modes[index]));
+            row.fenced_keys.add_filter(&other.fenced_keys);
+        }
+        self.retired_shards.extend(&register.retired_shards);
+        self.retired_shards.insert(retired_shard);
     }
 
     /// Gives each row the strictest value that a lost write can have had: a fence of every sibling for every

@@ -116,6 +116,7 @@ pub fn generate_topology(
         groups,
         spares: BTreeMap::new(),
         archives: BTreeMap::new(),
+        removed_shards: BTreeMap::new(),
         shard_table: vec![ShardId(0)],
         rotation: None,
         removed_banks: Default::default(),

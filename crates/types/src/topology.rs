@@ -52,6 +52,9 @@ pub struct Topology {
     /// The archives of each shard that has any.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub archives: BTreeMap<ShardId, Vec<Endpoint>>,
+    /// The former shards with their groups. Job IDs and receipts name them, so no number is used again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub removed_shards: BTreeMap<ShardId, BTreeSet<GroupId>>,
     /// Maps job IDs to the shards of the first revision, and never changes. See [`crate::slot_table`].
     pub shard_table: Vec<ShardId>,
     /// Present while keys or the CA are replaced.

@@ -19,8 +19,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Repeats the report, since each one empties a polling bank's outbox, and a restore can lose one.
 pub async fn report_webhook_forever(agent: Arc<Agent>, shard: ShardId, setting: WebhookSetting) {
     let mut has_warned = false;
-    let first_shard = agent.get_topology().shard_table[0];
     loop {
+        let first_shard = (agent.get_record()).find_holder(agent.get_topology().shard_table[0]);
         // A later shard may not know that the agent has had a webhook, and discards nothing without a report.
         if setting == WebhookSetting::Absent
             && shard != first_shard

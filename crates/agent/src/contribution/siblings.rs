@@ -149,6 +149,11 @@ async fn update_register_forever(agent: Arc<Agent>, shard: ShardId) {
         if !matches!(update_register(&agent, shard, is_due).await, Ok(true)) {
             sleep(RETRY_DELAY).await;
         }
+        let is_retired = (agent.contributor.journal)
+            .run_without_sync(move |journal| Ok(journal.is_shard_retired(shard)));
+        if matches!(is_retired.await, Ok(true)) {
+            return;
+        }
         drop(timeout_at(due_at, requests.changed()).await);
     }
 }

@@ -19,7 +19,7 @@ use super::{
     extract::{Identifier, OutageParameters, Parameters, read_json},
     problem::{Problem, ProblemCode},
 };
-use crate::{agent::Agent, credentials::Caller};
+use crate::{agent::Agent, credentials::Caller, ledger::History};
 
 /// Returns the public key of every group that the cluster has ever had.
 ///
@@ -224,7 +224,8 @@ pub async fn get_account(
 ) -> Result<Json<AccountDocument>, Problem> {
     let (accounts, used) = loop {
         let used = agent.shards.fetch_used(allow_partial).await?;
-        let reads = (used.recovery_ids.keys()).map(|id| agent.shards[id].ledger.get_account());
+        let histories = (agent.shards).list_histories(used.recovery_ids.keys().copied())?;
+        let reads = histories.into_iter().map(History::get_account);
         let accounts = try_join_all(Vec::from_iter(reads)).await?;
         if (agent.shards.confirm_recovery_ids(&used.recovery_ids)).await? {
             break (accounts, used);

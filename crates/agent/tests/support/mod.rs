@@ -397,6 +397,7 @@ async fn serve_ledger(
 fn build_directory(ledger_time: Timestamp) -> BankResponse {
     BankResponse::Directory(Box::new(Directory {
         min_slot_revision: 0,
+        imports: Default::default(),
         ledger_time,
         leader: LEADER,
         voter_mask: 1,

@@ -90,6 +90,18 @@ pub fn check_shards(
     Ok(())
 }
 
+/// Checks that `heir` has imported all of `shard`.
+pub fn check_import(status: &ClusterStatus, shard: ShardId, heir: ShardId) -> anyhow::Result<()> {
+    let import = (get_directory(status, heir)?.imports.get(&shard))
+        .with_context(|| format!("shard {heir} has not begun to import shard {shard}"))?;
+    ensure!(
+        import.is_complete,
+        "shard {heir} is importing shard {shard}, and has {} of its entries",
+        import.entry_count
+    );
+    Ok(())
+}
+
 /// Checks that the leader, the banks and the running workers of every used shard have `policy`.
 pub fn check_policy(
     status: &ClusterStatus,
@@ -97,7 +109,7 @@ pub fn check_policy(
     policy: &Policy,
 ) -> anyhow::Result<()> {
     let (id, version) = (policy.get_id(), policy.version);
-    for shard in record.slots.list_used_shards() {
+    for shard in record.list_serving_shards() {
         let rollout = (get_directory(status, shard)?.policies.get(&policy.name))
             .filter(|rollout| rollout.digests.get(&version) == Some(&policy.digest))
             .with_context(|| {
@@ -119,7 +131,7 @@ pub fn check_bank(
     record: &ClusterRecord,
     bank: BankId,
 ) -> anyhow::Result<()> {
-    for shard in record.slots.list_used_shards() {
+    for shard in record.list_serving_shards() {
         let find_report = |agent| status.agent_view.agent_reports.get(&shard)?.get(&agent);
         let unready_agents = (topology.list_bank_agents(bank).map(NodeId::Agent))
             .filter(|&agent| find_report(agent).is_none_or(|report| report.has_fault));

@@ -192,6 +192,7 @@ mod tests {
             groups: Vec::new(),
             policies: BTreeMap::new(),
             min_slot_revision: 0,
+            imports: Default::default(),
         });
         ClusterStatus {
             block_triple_count: 1,

@@ -40,6 +40,7 @@ mod rotation;
 mod secrets;
 mod seed_tables;
 mod shard_outage;
+mod shard_removal;
 mod shell;
 mod support;
 mod up;

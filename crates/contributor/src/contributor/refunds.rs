@@ -23,7 +23,7 @@ pub struct LedgerTimes {
 impl LedgerTimes {
     pub fn new(host: &impl Host) -> Self {
         let topology = host.get_topology();
-        let times = (topology.shards.keys())
+        let times = (topology.shards.keys().chain(topology.removed_shards.keys()))
             .map(|&id| (id, host.get_ledger_time(id)))
             .collect();
         Self { topology, times }

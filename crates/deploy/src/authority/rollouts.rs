@@ -2,18 +2,35 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bulwark_types::{ids::ShardId, policy::PolicyId, record::ActivePolicy};
+use bulwark_types::{
+    ids::ShardId,
+    policy::PolicyId,
+    record::{ActivePolicy, ClusterRecord},
+    topology::Topology,
+};
 
 use super::Authority;
 use crate::DeployError;
+
+/// Returns the number of groups that are not draining, for each shard that is not retired.
+pub(super) fn compute_weights(
+    topology: &Topology,
+    record: &ClusterRecord,
+) -> BTreeMap<ShardId, usize> {
+    (topology.shards.keys())
+        .filter(|shard| !record.retirements.contains_key(shard))
+        .map(|&shard| (shard, topology.count_accepting_groups(shard)))
+        .collect()
+}
 
 impl Authority {
     /// Returns the shards that have a group and have never had a slot. Fails if there is none.
     pub fn list_added_shards(&self) -> Result<BTreeSet<ShardId>, DeployError> {
         let topology = self.bundle.read_topology()?;
-        let used_shards = self.bundle.read_record()?.slots.list_used_shards();
+        let record = self.bundle.read_record()?;
+        let used_shards = record.slots.list_used_shards();
         let shards: BTreeSet<_> = (topology.shards.keys().copied())
-            .filter(|shard| !used_shards.contains(shard))
+            .filter(|shard| !used_shards.contains(shard) && !record.retirements.contains_key(shard))
             .filter(|&shard| topology.count_accepting_groups(shard) > 0)
             .collect();
         match shards.is_empty() {
@@ -27,10 +44,8 @@ impl Authority {
     /// Publishes a revision that gives the added shards slots, in proportion to their groups that are not draining.
     pub fn rebalance_slots(&self) -> Result<(), DeployError> {
         let (topology, targets) = (self.bundle.read_topology()?, self.list_added_shards()?);
-        let weights: BTreeMap<_, _> = (topology.shards.keys())
-            .map(|&shard| (shard, topology.count_accepting_groups(shard)))
-            .collect();
         self.revise_record(|record| {
+            let weights = compute_weights(&topology, record);
             (record
                 .slots
                 .rebalance_slots(&weights, &targets, record.revision))

@@ -270,6 +270,11 @@ impl<S: Table> Journal<S> {
         self.siblings.record_shard_failure(shard);
     }
 
+    /// Returns whether another shard's register has replaced that of `shard`.
+    pub fn is_shard_retired(&self, shard: ShardId) -> bool {
+        self.siblings.is_retired(shard)
+    }
+
     /// Records the `register` that `shard` had after the last planned write.
     pub fn record_register(&mut self, shard: ShardId, register: SiblingRegister) {
         if self.siblings.record_register(shard, register) {

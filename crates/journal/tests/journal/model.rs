@@ -49,6 +49,8 @@ struct Model {
     released_jobs: BTreeMap<u32, BTreeSet<u32>>,
     /// By the shard's index.
     backups: BTreeMap<usize, SiblingRegister>,
+    /// Whether shard 1 refuses every request.
+    is_sealed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +59,7 @@ enum ExtraFault {
     /// One agent loses its newest records, whether or not a sibling has them, and no agent crashes afterwards.
     Damage,
     ShardRestores,
+    Retirements,
 }
 
 impl Model {
@@ -119,6 +122,7 @@ impl Model {
                     .messages
                     .push((call, Payload::Response(response.unwrap(), pending)));
             }
+            Payload::Write(_) if self.is_sealed && target == 1 => return,
             Payload::Write(write) => {
                 let register = &mut self.bank.registers[target];
                 if let Some(write) = write {
@@ -217,6 +221,16 @@ impl Model {
         }
     }
 
+    /// Seals shard 1, or gives its register to shard 0.
+    fn advance_retirement(&mut self) {
+        if let [heir, source, ..] = &mut self.bank.registers[..]
+            && std::mem::replace(&mut self.is_sealed, true)
+            && heir.retired_shards.is_empty()
+        {
+            heir.absorb_register(source, ShardId(1));
+        }
+    }
+
     fn change_topology(&mut self) {
         if self.bank.registers.len() < 3 && self.rng.random_bool(0.2) {
             self.bank.registers.push(SiblingRegister::default());
@@ -243,6 +257,7 @@ fn run_seed(seed: u64, fault: ExtraFault) -> usize {
         tickets: Vec::new(),
         released_jobs: BTreeMap::new(),
         backups: BTreeMap::new(),
+        is_sealed: false,
     };
     for step in 0..STEP_COUNT {
         if has_damage && step == DAMAGE_STEP {
@@ -256,11 +271,15 @@ fn run_seed(seed: u64, fault: ExtraFault) -> usize {
             3..5 => model.change_topology(),
             5..15 => model.change_partition(),
             15..25 if fault == ExtraFault::ShardRestores => model.restore_shard(),
+            15..17 if fault == ExtraFault::Retirements => model.advance_retirement(),
             15..130 => model.request_contribution(step),
             130..280 => model.decide_releases(),
             280..500 => model.start_call(step),
             _ => model.deliver_message(),
         }
+    }
+    if model.is_sealed {
+        model.advance_retirement();
     }
     let Model {
         mut bank,
@@ -319,4 +338,9 @@ fn no_damaged_journal_exceeds_a_budget() {
 #[test]
 fn no_restore_of_a_shard_exceeds_a_budget() {
     run_seeds(ExtraFault::ShardRestores, 2);
+}
+
+#[test]
+fn no_retirement_of_a_shard_exceeds_or_shrinks_a_budget() {
+    run_seeds(ExtraFault::Retirements, 2);
 }

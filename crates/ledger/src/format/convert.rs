@@ -64,6 +64,7 @@ macro_rules! define_stored_types {
         $({ $($field:ident: $type:ty),* $(,)? } $(defaults { $($default:ident: $value:expr),* })?)?
     ),* $(,)? } { $($absent:ident),* }) => {
         #[derive(serde::Serialize, serde::Deserialize)]
+        #[allow(clippy::large_enum_variant, reason = "a value only lives during its conversion")]
         pub(super) enum $name { $($variant $(($item_type))? $({ $($field: $type),* })?),* }
 
         impl FromStored<$name> for $domain {

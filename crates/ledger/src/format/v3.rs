@@ -211,6 +211,8 @@ define_stored_types! {
         rule_copies: Default::default(),
         slot_changes: Vec::new(),
         term_gaps: Vec::new(),
+        imports: Default::default(),
+        is_sealed: false,
         lost_since: None,
     };
 }

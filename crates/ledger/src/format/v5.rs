@@ -19,7 +19,7 @@ define_stored_types! {
     enum SiblingMode = sibling_register::SiblingMode { Attached, Detached, Fenced };
     struct SiblingRow = sibling_register::SiblingRow { sequence: u64, modes: [SiblingMode; 8], fenced_keys: Vec<u8> };
     struct SiblingWrite = sibling_register::SiblingWrite { expected_version: u64, row: SiblingRow };
-    struct SiblingRegister = sibling_register::SiblingRegister { version: u64, rows: Vec<(u8, SiblingRow)> };
+    struct SiblingRegister = sibling_register::SiblingRegister { version: u64, rows: Vec<(u8, SiblingRow)>, retired_shards: Vec<u16> };
 
     struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64, sequence: u64 };
     struct HoldRegister = hold_table::HoldRegister { agents: [HoldAgent; 8], histories: Vec<(u16, u64)>, retired_shards: Vec<u16> };
@@ -209,6 +209,9 @@ define_stored_types! {
         GrantLease(command: LeaseCommand),
         CompleteRows { group: u16, completions: Vec<RowCompletion> },
         WriteHolds { bank: u16, register: HoldRegister, entries: Vec<HoldEntry> },
+        Seal,
+        Import(page: ImportPage),
+        AbandonImport { origin: u16, heir: u16 },
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -283,7 +286,7 @@ define_stored_types! {
         health: GroupHealth,
         earlier_discarded_block_count: u64,
     };
-    struct FeeBlock = state::fee_blocks::FeeBlock { start: u64, end: u64, day_start: u64, fees: Account };
+    struct FeeBlock = state::bank::FeeBlock { start: u64, end: u64, day_start: u64, fees: Account };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
         sibling_register: SiblingRegister,
@@ -296,6 +299,28 @@ define_stored_types! {
         book: BookRecord,
         holds: HoldTable,
         fee_blocks: Vec<FeeBlock>,
+    };
+    enum ExportPosition = ledger_api::ExportPosition {
+        Start, Registers { bank: u16, entry_number: u64 }, Totals { bank: u16, base: u64 }, Entries(sequence: u64),
+    };
+    struct ExportCursor = ledger_api::ExportCursor { recovery_id: u64, position: ExportPosition };
+    struct ImportedHistory = state::imports::ImportedHistory {
+        origin: u16, recovery_id: u64, is_complete: bool, banks: Vec<(u16, Bank)>,
+    };
+    struct OpenImport = state::imports::OpenImport { source: u16, cursor: ExportCursor, offset: u64 };
+    struct Imports = state::imports::Imports {
+        histories: Vec<(u64, ImportedHistory)>, last_base: u64, open_import: Option<OpenImport>, group_keys: Vec<(u16, [u8; 32])>,
+    };
+    enum PageContent = state::imports::PageContent {
+        Start { histories: Vec<(u64, ImportedHistory)>, group_keys: Vec<(u16, [u8; 32])>, complete_since: u64, max_timeout_ms: u64 },
+        Holds { bank: u16, entries: Vec<(u64, HoldEntry)> },
+        Registers { bank: u16, holds: HoldRegister, siblings: SiblingRegister, webhooks: Vec<(u8, bool)> },
+        Totals { bank: u16, base: u64, totals: Bank },
+        Entries(entries: Vec<(TerminalEntry, bool)>),
+        Nothing,
+    };
+    struct ImportPage = state::ImportPage {
+        source: u16, heir: u16, cursor: ExportCursor, next_position: Option<ExportPosition>, content: PageContent,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {
@@ -337,5 +362,7 @@ define_stored_types! {
         term_gaps: Vec<TermGap>,
         lost_since: Option<u64>,
         record: Option<LoggedRecord>,
+        imports: Imports,
+        is_sealed: bool,
     };
 }

@@ -68,9 +68,14 @@ impl Ledger {
                 }
             }
             BankRequest::GetShardSummary => BankResponse::ShardSummary(self.read_summary().await?),
-            BankRequest::GetGroupKeys => {
-                BankResponse::GroupKeys(self.shared.core.lock().state.list_group_keys().collect())
-            }
+            BankRequest::GetGroupKeys => BankResponse::GroupKeys(
+                self.shared
+                    .core
+                    .lock()
+                    .state
+                    .list_all_group_keys()
+                    .collect(),
+            ),
             BankRequest::PollCallbacks(poll) => {
                 BankResponse::Callbacks(self.poll_callbacks(bank, poll).await?)
             }
@@ -110,9 +115,14 @@ impl Ledger {
                 self.check_contributions(bank, submitter, &spans).await?,
             ),
             BankRequest::GetAccount => BankResponse::Account(self.read_account(bank).await?),
-            BankRequest::SumFees(query) => BankResponse::FeeSums(self.sum_fees(bank, query).await?),
+            BankRequest::SumFees(query) => {
+                BankResponse::FeeSums(self.sum_fees(bank, 0, query).await?)
+            }
+            BankRequest::ReadImported(origin, request) => {
+                self.read_imported(bank, origin, request).await?
+            }
             BankRequest::ScanJobs(scan) => {
-                BankResponse::JobBatch(self.scan_jobs(bank, scan).await?)
+                BankResponse::JobBatch(self.scan_jobs(bank, 0, scan).await?)
             }
         })
     }
@@ -147,6 +157,7 @@ impl Ledger {
                 .collect(),
             policies,
             min_slot_revision: core.state.get_min_slot_revision(),
+            imports: core.state.list_import_statuses().collect(),
         })
     }
 }

@@ -68,7 +68,7 @@ impl Ledger {
     }
 
     fn build_book_status(&self, bank: BankId) -> BookStatus {
-        let used_shards = self.get_record().slots.list_used_shards();
+        let used_shards = self.get_record().list_serving_shards();
         let state = &self.shared.core.lock().state;
         let (record, history) = (state.get_book_record(bank), state.get_recovery_id());
         BookStatus {

@@ -50,9 +50,12 @@ impl Ledger {
         spans: &[ContributionSpan],
     ) -> Result<Vec<ContributionUse>, RequestError> {
         check_count("spans", spans.len(), MAX_CONTRIBUTION_SPAN_COUNT)?;
-        let topology = (self.get_view)().topology;
+        let (topology, record) = ((self.get_view)().topology, self.get_record());
         for ContributionSpan { job_id, .. } in spans {
-            let (owner, shard) = (topology.get_job_shard(*job_id), self.shard);
+            let (owner, shard) = (
+                record.find_holder(topology.get_job_shard(*job_id)),
+                self.shard,
+            );
             require!(
                 owner == shard,
                 "job {job_id} belongs to shard {owner}, not to shard {shard}"

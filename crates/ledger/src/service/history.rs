@@ -152,7 +152,7 @@ impl Ledger {
             let is_retained = match *key {
                 EntryKey::Sequence(sequence) => state.get_retained_sequences().contains(&sequence),
                 EntryKey::Bank(bank, sequence) => {
-                    state.get_bank_sequences(bank).contains(&sequence)
+                    (state.get_history_sequences(bank, sequence)).contains(&sequence)
                 }
                 EntryKey::Job(_) | EntryKey::Reference(..) => false,
             };
@@ -200,17 +200,20 @@ impl Ledger {
         Ok(self.shared.core.lock().state.get_account(bank))
     }
 
-    /// Stops after the read that skips the `MAX_BATCH_COUNT`th entry.
+    /// Scans the history with `base`, from which the caller's sequence numbers count. Stops after the read that
+    /// skips the `MAX_BATCH_COUNT`th entry.
     pub(super) async fn scan_jobs(
         &self,
         bank: BankId,
+        base: u64,
         scan: JobScan,
     ) -> Result<JobBatch, RequestError> {
         self.commit_current_time().await?;
         let (reference_digest, max_count) = (scan.reference_digest, limit_count(scan.max_count));
         let build_key = |sequence| EntryKey::Bank(bank, sequence);
-        let retained = self.shared.core.lock().state.get_bank_sequences(bank);
-        let sequences = retained.start.max(scan.after_sequence.saturating_add(1))..retained.end;
+        let retained = (self.shared.core.lock().state).get_history_sequences(bank, base);
+        let first_sequence = scan.after_sequence.saturating_add(base + 1);
+        let sequences = retained.start.max(first_sequence)..retained.end;
         let start = (self.find_first_since(sequences, build_key, scan.decided_from)).await?;
         let mut remaining = start..retained.end;
         // After a forced recovery, the index can have a sequence number that another job now has.
@@ -239,12 +242,12 @@ impl Ledger {
             remaining.start = sequences.last().map_or(remaining.end, |last| last + 1);
             let keys = sequences.into_iter().map(build_key);
             for entry in self.read_entries(keys.collect()).await? {
-                (batch.scanned_sequence, batch.next_time) =
-                    (entry.bank_sequence, Some(entry.appended_at));
+                let sequence = entry.bank_sequence - base;
+                (batch.scanned_sequence, batch.next_time) = (sequence, Some(entry.appended_at));
                 match is_selected(&entry) {
                     true => batch
                         .jobs
-                        .push((entry.bank_sequence, Arc::unwrap_or_clone(entry).record)),
+                        .push((sequence, Arc::unwrap_or_clone(entry).record)),
                     false => skipped_count += 1,
                 }
                 if batch.jobs.len() == max_count {

@@ -28,12 +28,16 @@ impl Ledger {
     pub(super) async fn sync_holds(
         &self,
         bank: BankId,
-        request: HoldSync,
+        mut request: HoldSync,
     ) -> Result<HoldPage, RequestError> {
         let history_count = request.register.histories.len();
         check_count("histories", history_count, HoldRegister::MAX_HISTORY_COUNT)?;
         check_count("entries", request.entries.len(), MAX_WRITTEN_ENTRY_COUNT)?;
         request.entries.iter().try_for_each(check_entry)?;
+        self.require_unsealed()?;
+        // The import has added nothing for a bank that the retired shard did not know.
+        (request.register.retired_shards)
+            .extend(self.shared.core.lock().state.list_imported_shards());
         if request.needs_current_time || !self.has_holds_of(bank, &request) {
             let command = Command::WriteHolds {
                 bank,
@@ -44,6 +48,7 @@ impl Ledger {
         } else {
             self.replica.wait_for_linearizable_read().await?;
         }
+        self.require_unsealed()?;
         let mut page = {
             let state = &self.shared.core.lock().state;
             (state.get_hold_table(bank)).read_page(

@@ -115,7 +115,8 @@ impl Ledger {
         // Deletion follows the time of the newest entry, and a shard without running groups has no others.
         self.commit_current_time().await?;
         self.commit_record().await?;
-        let Some(retention_seconds) = self.get_settings().retention_seconds else {
+        let retention_seconds = self.get_settings().retention_seconds;
+        let Some(retention_seconds) = retention_seconds.filter(|_| !self.is_sealed()) else {
             return Ok(());
         };
         let retention_ms = retention_seconds.saturating_mul(1000);

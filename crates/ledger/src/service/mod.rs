@@ -27,6 +27,7 @@ mod policies;
 mod record;
 mod results;
 mod retention;
+mod retirement;
 mod sequencer;
 mod settings;
 mod sibling_registers;
@@ -316,6 +317,9 @@ impl Ledger {
             }
             (NodeId::Agent(agent), LedgerRequest::StoreInputs(job)) => {
                 self.store_inputs(agent.bank, &job).await
+            }
+            (NodeId::Ledger(replica), LedgerRequest::Export(cursor)) => {
+                self.export_page(replica.shard, cursor).await
             }
             (NodeId::Worker(worker), LedgerRequest::Group(request)) => {
                 self.handle_group_request(worker, request).await

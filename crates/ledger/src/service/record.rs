@@ -117,7 +117,9 @@ impl Ledger {
                 self.propose_command(Command::SetRecord(next)).await?;
             }
         }
-        Ok(self.get_record())
+        let record = self.get_record();
+        self.abandon_missing_imports(&record).await?;
+        Ok(record)
     }
 
     /// Returns whether the shard asks a bank that this replica's operator has removed.

@@ -12,19 +12,19 @@ use super::{Ledger, RequestError};
 use crate::{command::Command, store::EntryKey};
 
 /// An entry has at most 2 kB, so a batch fits in one command.
-const BATCH_ENTRY_COUNT: usize = 512;
+pub(super) const BATCH_ENTRY_COUNT: usize = 512;
 
 impl Ledger {
     /// Prunes the entries before `limit`. A member's are kept from its oldest undelivered callback on.
     pub(super) async fn prune_banks(&self, limit: Timestamp) -> Result<(), RequestError> {
-        let banks = Vec::from_iter(self.shared.core.lock().state.list_banks());
+        let banks = Vec::from_iter(self.shared.core.lock().state.list_bank_histories());
         let (mut first_bank_sequences, mut expirations) = (Vec::new(), Vec::new());
-        for bank in banks {
+        for (bank, base) in banks {
             let (mut sequences, awaited_sequence) = {
                 let state = &self.shared.core.lock().state;
                 (
-                    state.get_bank_sequences(bank),
-                    state.get_first_awaited_sequence(bank),
+                    state.get_history_sequences(bank, base),
+                    (state.get_first_awaited_sequence(bank)).filter(|_| base == 0),
                 )
             };
             if *self.get_record().get_role(bank) != MemberRole::Inactive

@@ -31,6 +31,7 @@ impl Ledger {
             Some(command) => self.propose_command(command).await.map(drop)?,
             None => self.replica.wait_for_linearizable_read().await.map(drop)?,
         }
+        self.require_unsealed()?;
         Ok(self.shared.core.lock().state.get_sibling_register(bank))
     }
 }

@@ -10,15 +10,18 @@ use crate::store::EntryKey;
 const MAX_SCANNED_COUNT: usize = 8192;
 
 impl Ledger {
+    /// Sums the history with `base`. The caller's sequence numbers count from that.
     pub(super) async fn sum_fees(
         &self,
         bank: BankId,
+        base: u64,
         query: FeeQuery,
     ) -> Result<FeeSums, RequestError> {
         self.commit_current_time().await?;
         let build_key = |sequence| EntryKey::Bank(bank, sequence);
-        let mut remaining = self.shared.core.lock().state.get_bank_sequences(bank);
-        remaining.start = query.first_sequence.clamp(remaining.start, remaining.end);
+        let mut remaining = (self.shared.core.lock().state).get_history_sequences(bank, base);
+        remaining.start =
+            (base.saturating_add(query.first_sequence)).clamp(remaining.start, remaining.end);
         remaining.start =
             (self.find_first_since(remaining.clone(), build_key, query.period.start)).await?;
         remaining.end =
@@ -40,7 +43,7 @@ impl Ledger {
                 fees.settle_fee(entry.record.fee_cents, entry.record.state.is_success());
             }
         }
-        sums.next_sequence = Some(remaining.start);
+        sums.next_sequence = Some(remaining.start - base);
         Ok(sums)
     }
 }

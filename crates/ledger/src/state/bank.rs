@@ -12,10 +12,18 @@ use bulwark_types::{
 
 use super::{
     Parameters,
-    fee_blocks::FeeBlock,
     range_set::RangeSet,
     recovery::{Decision, ResumedDecision},
 };
+
+/// The settled fees of the consecutive bank sequence numbers `start..end`.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct FeeBlock {
+    pub start: u64,
+    pub end: u64,
+    pub day_start: Timestamp,
+    pub fees: Account,
+}
 
 /// A bank's terminal entries are numbered from 1. The outbox holds only their numbers.
 #[derive(Debug, Clone, Default, PartialEq)]

@@ -22,7 +22,8 @@ use bulwark_types::{
 };
 
 use crate::state::{
-    ClaimRefusal, LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy, TerminalEntry,
+    ClaimRefusal, ImportPage, LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy,
+    TerminalEntry,
 };
 
 /// One change of a [`crate::state::LedgerState`].
@@ -200,6 +201,17 @@ pub enum Command {
         bank: BankId,
         /// Their bank sequence numbers.
         sequences: Vec<u64>,
+    },
+    /// Makes the history and the registers of a retired shard final, unless a decision is not.
+    Seal,
+    /// Adds the next page of a sealed shard.
+    Import(ImportPage),
+    /// Records that the jobs of a removed shard are lost, unless its import is complete.
+    AbandonImport {
+        /// The removed shard.
+        origin: ShardId,
+        /// This shard.
+        heir: ShardId,
     },
 }
 

@@ -8,19 +8,13 @@ use std::ops::Range;
 use bulwark_messages::ledger_api::{Account, FeeSums};
 use bulwark_types::{ids::BankId, time::Timestamp};
 
-use super::{LedgerState, bank::Bank};
+use super::{
+    LedgerState,
+    bank::{Bank, FeeBlock},
+};
 
 /// A period reads at most this many entries at each end. 100 million jobs add 1.2 MB to a snapshot.
 const BLOCK_ENTRY_COUNT: u64 = 2048;
-
-/// The settled fees of the consecutive bank sequence numbers `start..end`.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub(crate) struct FeeBlock {
-    pub start: u64,
-    pub end: u64,
-    pub day_start: Timestamp,
-    pub fees: Account,
-}
 
 impl Bank {
     /// Adds the fee of the newest entry, which was decided at `time`.
@@ -58,7 +52,7 @@ impl LedgerState {
         mut sequences: Range<u64>,
         sums: &mut FeeSums,
     ) -> Range<u64> {
-        let Some(bank) = self.banks.get(&bank) else {
+        let Some(bank) = self.find_bank(bank, sequences.start) else {
             return sequences;
         };
         let first_index = (bank.fee_blocks).partition_point(|block| block.start < sequences.start);

@@ -62,7 +62,7 @@ impl LedgerState {
     }
 
     /// A snapshot in progress shares the tables, so only those that change are copied.
-    fn get_mutable_table(&mut self, bank: BankId) -> &mut HoldTable {
+    pub(super) fn get_mutable_table(&mut self, bank: BankId) -> &mut HoldTable {
         Arc::make_mut(&mut self.banks.entry(bank).or_default().holds)
     }
 

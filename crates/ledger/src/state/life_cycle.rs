@@ -9,7 +9,9 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-use super::{Event, JobKey, LedgerState, LoggedJob, batch_job::BatchJob, job::LiveJob};
+use super::{
+    Event, JobKey, LedgerState, LoggedJob, batch_job::BatchJob, imports::get_base, job::LiveJob,
+};
 use crate::{
     command::{CommandResult, RowRefusal, Submission},
     state::TerminalEntry,
@@ -193,14 +195,17 @@ impl LedgerState {
         original_sequence: u64,
         events: &mut Vec<Event>,
     ) -> CommandResult {
-        let bank = self.banks.entry(record.header.submitter).or_default();
-        if original_sequence <= bank.pruned_count
-            || bank.withdrawn_sequences.contains(&original_sequence)
-        {
+        let bank = self.find_bank_mut(record.header.submitter, original_sequence);
+        let Some(bank) = bank.filter(|bank| {
+            original_sequence > bank.pruned_count
+                && !bank.withdrawn_sequences.contains(&original_sequence)
+        }) else {
             return CommandResult::Pruned;
+        };
+        // An imported history has no outbox, and its retention waits for no callback.
+        if get_base(original_sequence) == 0 {
+            (bank.redeliveries).insert(bank.entry_count + 1, original_sequence);
         }
-        bank.redeliveries
-            .insert(bank.entry_count + 1, original_sequence);
         self.append_terminal_entry(record, None, events);
         CommandResult::Done
     }

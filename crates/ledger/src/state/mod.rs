@@ -8,11 +8,13 @@ pub(crate) mod batch_job;
 mod batch_leases;
 mod books;
 pub mod command;
-pub(crate) mod fee_blocks;
+mod exports;
+mod fee_blocks;
 mod forwarding;
 mod grants;
 pub(crate) mod group;
 mod holds;
+pub(crate) mod imports;
 pub(crate) mod job;
 mod lease_assigner;
 mod lease_cursors;
@@ -50,6 +52,7 @@ use bulwark_types::{
 use self::{
     bank::Bank,
     group::Group,
+    imports::Imports,
     job::LiveJob,
     recovery::{Decision, ResumedDecision},
     rollback::TermGap,
@@ -61,6 +64,7 @@ pub use self::{
     forwarding::RuleCopy,
     group::GroupLoad,
     holds::ClaimRefusal,
+    imports::ImportPage,
     job::JobKey,
     job::LoggedJob,
     job::LoggedLease,
@@ -133,6 +137,8 @@ pub struct LedgerState {
     pub(crate) forwarding_rules: Vec<ForwardingRule>,
     pub(crate) rule_copies: BTreeMap<ShardId, RuleCopy>,
     pub(crate) record: Option<Arc<LoggedRecord>>,
+    pub(crate) imports: Imports,
+    pub(crate) is_sealed: bool,
 }
 
 /// A change that the state's owner acts on.
@@ -255,6 +261,19 @@ impl LedgerState {
 
     fn apply_command(&mut self, command: Command, events: &mut Vec<Event>) -> CommandResult {
         match command {
+            _ if self.is_sealed && exports::is_refused_when_sealed(&command) => CommandResult::Done,
+            Command::Seal => {
+                self.seal();
+                CommandResult::Done
+            }
+            Command::Import(page) => {
+                self.import_page(page, events);
+                CommandResult::Done
+            }
+            Command::AbandonImport { origin, heir } => {
+                self.abandon_import(origin, heir);
+                CommandResult::Done
+            }
             Command::Submit(submission) => self.submit_job(submission, events),
             Command::GrantLease(command) => self.grant_batch_lease(&command, events),
             Command::CompleteRows { group, completions } => {
@@ -348,15 +367,17 @@ impl LedgerState {
                 self.complete_since = self.complete_since.max(limit);
                 self.first_sequence = first_sequence.clamp(self.first_sequence, self.next_sequence);
                 for (bank, sequence) in first_bank_sequences {
-                    self.banks.entry(bank).or_default().prune_entries(sequence);
+                    if let Some(bank) = self.find_bank_mut(bank, sequence) {
+                        bank.prune_entries(sequence);
+                    }
                 }
                 CommandResult::Done
             }
             Command::ExpireEntries { bank, sequences } => {
-                self.banks
-                    .entry(bank)
-                    .or_default()
-                    .expire_entries(sequences);
+                let first_sequence = sequences.first().copied().unwrap_or(0);
+                if let Some(bank) = self.find_bank_mut(bank, first_sequence) {
+                    bank.expire_entries(sequences);
+                }
                 CommandResult::Done
             }
             Command::MoveEntries {

@@ -123,7 +123,7 @@ impl LedgerState {
 
     /// Returns the bank sequence numbers of the retained terminal entries of `bank`.
     pub fn get_bank_sequences(&self, bank: BankId) -> Range<u64> {
-        (self.banks.get(&bank)).map_or(1..1, |bank| bank.pruned_count + 1..bank.entry_count + 1)
+        self.get_history_sequences(bank, 0)
     }
 
     /// Iterates over the banks that have submitted a job or reported a webhook setting.
@@ -133,12 +133,16 @@ impl LedgerState {
 
     /// Returns the fee totals of `bank`.
     pub fn get_account(&self, bank: BankId) -> Account {
-        (self.banks.get(&bank)).map_or_else(Account::default, |bank| bank.account)
+        self.get_history_account(bank, 0)
     }
 
     /// Returns which agents of `bank` contribute without which.
     pub fn get_sibling_register(&self, bank: BankId) -> SiblingRegister {
-        (self.banks.get(&bank)).map_or_else(Default::default, |bank| bank.sibling_register.clone())
+        let stored = self.banks.get(&bank).map(|bank| &bank.sibling_register);
+        let mut register = stored.cloned().unwrap_or_default();
+        // The import has added nothing for a bank that the retired shard did not know.
+        register.retired_shards.extend(self.list_imported_shards());
+        register
     }
 
     /// Iterates over those of the bank sequence numbers `sequences` that are in the outbox of `bank`.

@@ -132,7 +132,7 @@ impl LedgerState {
 
     /// Returns whether a recovery has lost the outcome of the job of `entry`.
     pub fn is_lost(&self, entry: &TerminalEntry) -> bool {
-        (self.banks.get(&entry.record.header.submitter))
+        (self.find_bank(entry.record.header.submitter, entry.bank_sequence))
             .is_some_and(|bank| bank.lost_sequences.contains(&entry.bank_sequence))
     }
 
@@ -180,7 +180,7 @@ impl LedgerState {
     /// Returns whether a recovery, `ExpireEntries` or `Prune` has withdrawn `entry`. Its job then reads as absent.
     pub fn is_withdrawn(&self, entry: &TerminalEntry) -> bool {
         self.is_pruned(entry)
-            || (self.banks.get(&entry.record.header.submitter))
+            || (self.find_bank(entry.record.header.submitter, entry.bank_sequence))
                 .is_some_and(|bank| bank.withdrawn_sequences.contains(&entry.bank_sequence))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bulwark_types::ids::BankId;
 
-use super::{Event, LedgerState, TerminalEntry};
+use super::{Event, LedgerState, TerminalEntry, imports::get_base};
 
 impl LedgerState {
     /// Returns the lowest bank sequence number that an undelivered callback of `bank` retains.
@@ -14,13 +14,18 @@ impl LedgerState {
 
     /// Returns whether the bank of `entry` no longer retains it.
     pub fn is_pruned(&self, entry: &TerminalEntry) -> bool {
-        entry.bank_sequence < self.get_bank_sequences(entry.record.header.submitter).start
+        match self.find_bank(entry.record.header.submitter, entry.bank_sequence) {
+            Some(bank) => entry.bank_sequence <= bank.pruned_count,
+            None => get_base(entry.bank_sequence) > 0,
+        }
     }
 
     /// Returns how many of the stored entries are pruned.
     pub fn count_pruned_entries(&self) -> u64 {
-        let retained_counts =
-            (self.banks.values()).map(|bank| bank.entry_count - bank.pruned_count);
+        let imported_counts = (self.list_import_statuses()).map(|(_, status)| status.entry_count);
+        let retained_counts = (self.banks.values())
+            .map(|bank| bank.entry_count - bank.pruned_count)
+            .chain(imported_counts);
         (self.next_sequence - self.first_sequence).saturating_sub(retained_counts.sum())
     }
 

@@ -5,6 +5,7 @@ mod admission;
 mod attempts;
 mod blocks;
 mod holds;
+mod imports;
 mod random_logs;
 mod results;
 mod sibling_registers;

@@ -267,6 +267,11 @@ impl BookAgreement {
                 .is_none_or(|book| self.check_book(book).is_err())
     }
 
+    /// Forgets `shard`, which has been removed.
+    pub fn remove_shard(&mut self, shard: ShardId) {
+        self.shards.remove(&shard);
+    }
+
     /// Returns the shards that can have jobs, according to any shard. It is empty before the first answer.
     pub fn list_used_shards(&self) -> BTreeSet<ShardId> {
         BTreeSet::from_iter(

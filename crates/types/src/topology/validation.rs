@@ -29,6 +29,9 @@ pub enum TopologyError {
         "the new shard has the number {0}, expected one above every existing shard and at most {MAX_ADDED_SHARD}"
     )]
     InvalidShardNumber(ShardId),
+    /// Job IDs and receipts name the former shard or group.
+    #[error("{0} has been removed, and its number cannot be used again")]
+    RemovedNumber(String),
     /// One operator would hold two shares of each input.
     #[error("{1} operates two members of group {0}, but a group's operators must be distinct")]
     RepeatedOperator(GroupId, BankId),
@@ -92,6 +95,7 @@ impl Topology {
         if skew_bound_ms >= u64::from(*TIMEOUT_RANGE_MS.end()) {
             return Err(TopologyError::ClockSkewBoundTooLarge(skew_bound_ms));
         }
+        self.validate_removed_shards()?;
         self.validate_groups()?;
         self.validate_shard_table()?;
         self.validate_endpoints()
@@ -131,15 +135,33 @@ impl Topology {
     }
 
     fn validate_shard_changes(&self, next: &Self) -> Result<(), TopologyError> {
-        for &shard in self.shards.keys() {
+        let is_kept = |(shard, groups)| next.removed_shards.get(shard) == Some(groups);
+        if !self.removed_shards.iter().all(is_kept) {
+            return Err(TopologyError::ForbiddenChange("removed_shards".to_owned()));
+        }
+        for &shard in (self.shards.keys()).filter(|shard| !next.removed_shards.contains_key(shard))
+        {
             // It may own slots.
             if self.count_accepting_groups(shard) > 0 && next.count_accepting_groups(shard) == 0 {
                 return Err(TopologyError::ShardWithoutGroup(shard));
             }
         }
         for &shard in (next.shards.keys()).filter(|shard| !self.shards.contains_key(shard)) {
-            if shard > MAX_ADDED_SHARD || self.shards.keys().any(|&existing| existing > shard) {
+            let mut existing_shards = self.shards.keys().chain(self.removed_shards.keys());
+            if shard > MAX_ADDED_SHARD || existing_shards.any(|&existing| existing > shard) {
                 return Err(TopologyError::InvalidShardNumber(shard));
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_removed_shards(&self) -> Result<(), TopologyError> {
+        for (shard, groups) in &self.removed_shards {
+            if self.shards.contains_key(shard) {
+                return Err(TopologyError::RemovedNumber(format!("shard {shard}")));
+            }
+            if let Some(group) = groups.iter().find(|group| self.groups.contains_key(group)) {
+                return Err(TopologyError::RemovedNumber(format!("group {group}")));
             }
         }
         Ok(())
@@ -178,6 +200,9 @@ impl Topology {
             return Err(TopologyError::Empty("shard_table"));
         }
         for &shard in BTreeSet::from_iter(&self.shard_table) {
+            if self.removed_shards.contains_key(&shard) {
+                continue;
+            }
             if !self.shards.contains_key(&shard) {
                 return Err(TopologyError::UnknownShard("shard_table".to_owned(), shard));
             }

@@ -1,0 +1,270 @@
+//! Shards that are removed from a running cluster, with the operator's commands.
+
+use std::collections::BTreeSet;
+
+use bulwark_deploy::{ClusterOptions, LocalCluster};
+use bulwark_messages::document::{ClusterStatus, JobDocument};
+use bulwark_types::ids::{NodeId, ReplicaId, ShardId};
+use serde_json::{Value, json};
+
+use crate::{
+    agents::{connect_desks, start_agent},
+    growth::{list_jobs, plan_shard, run_checks},
+    membership::{generate_keys, revise_topology, run_authority},
+    revisions::install_selectively,
+    support::{
+        Workspace, assert_refused,
+        authority::{run_authority_when_ready, save_status},
+        build_small_options, connect_desk,
+        desk::{Desk, assert_approved, build_request},
+        fetch_metric,
+        load::Load,
+        parse_node,
+        recovery::{back_up_replica, recover_shard},
+        wait_until,
+        webhook::Webhook,
+    },
+};
+
+/// Returns the replicas and workers of `shard`.
+fn list_processes(cluster: &LocalCluster, shard: u16) -> Vec<NodeId> {
+    let topology = cluster.get_topology();
+    let is_in_shard = |&node: &NodeId| match node {
+        NodeId::Ledger(id) | NodeId::Archive(id) => id.shard == ShardId(shard),
+        NodeId::Worker(id) => topology.get_worker_shard(id) == Some(ShardId(shard)),
+        NodeId::Agent(_) => false,
+    };
+    let nodes = topology.list_endpoints().map(|(node, _)| node);
+    nodes.filter(is_in_shard).collect()
+}
+
+async fn restart_leader(cluster: &LocalCluster, shard: u16) {
+    let (shard, mut leader) = (ShardId(shard), None);
+    wait_until("the shard has five voters", async || {
+        let status: ClusterStatus = connect_desk(cluster).fetch_json("/v1/cluster").await;
+        leader = (status.shards[&shard].as_ref())
+            .filter(|directory| directory.voter_mask == 0b11111)
+            .map(|directory| directory.leader.replica);
+        leader.is_some()
+    })
+    .await;
+    let replica = leader.unwrap();
+    (cluster.restart_process(NodeId::Ledger(ReplicaId { shard, replica }))).unwrap();
+}
+
+/// Installs the removal of `shard` at one agent, and kills `processes` once `desks` no longer use it.
+async fn stop_removed_shard(
+    cluster: &LocalCluster,
+    desks: &[Desk],
+    shard: u16,
+    processes: &[NodeId],
+) {
+    install_selectively(cluster, |&node| node == parse_node("bank:bank-00")).await;
+    for desk in desks {
+        wait_until("the agent has the removal", async || {
+            let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
+            !status.shards.contains_key(&ShardId(shard))
+        })
+        .await;
+    }
+    for &node in processes {
+        cluster.kill_process(node).unwrap();
+    }
+}
+
+/// Returns a request that fits alone, and not together with another one about `borrower_id`.
+fn build_large_request(borrower_id: &str) -> Value {
+    json!({
+        "borrower_id": borrower_id,
+        "timeout_ms": 20_000,
+        "application": {
+            "monthly_income_cents": 650_000,
+            "requested_amount_cents": 2_500_000,
+            "monthly_payment_cents": 170_000,
+        },
+    })
+}
+
+async fn place_holds(desk: &Desk) -> Vec<String> {
+    let borrower_ids = Vec::from_iter((0..12).map(|index| format!("b-77000000{index}")));
+    for id in &borrower_ids {
+        let mut request = build_large_request(id);
+        request["hold"] = json!({"id": id, "ttl_seconds": 3600});
+        request["reference"] = json!("held");
+        assert!(desk.run_check(id, &request).await.verdict.unwrap().approved);
+    }
+    borrower_ids
+}
+
+#[tokio::test]
+async fn two_shards_leave_under_load_and_faults_and_everything_stays_valid() {
+    let (workspace, webhook) = (Workspace::acquire().await, Webhook::start().await);
+    let mut options = ClusterOptions {
+        group_count: 3,
+        shard_count: Some(3),
+        agents_per_bank: 2,
+        ..build_small_options()
+    };
+    options.set_callback_url(&webhook.url);
+    let cluster = workspace.start_cluster(options).await;
+    let all_desks = [0, 1, 2].map(|bank| connect_desks(&cluster, bank)).concat();
+    let (desks, lender_desk) = (&all_desks[..2], &all_desks[2]);
+    webhook.set_available(false);
+    let earlier_jobs = run_checks(&desks[0], "earlier").await;
+    let (earlier_ids, cursor) = list_jobs(&desks[0], "v1".into()).await;
+    let first_page: Value = desks[0].fetch_json("/v1/checks?limit=11").await;
+    let keys = desks[0].fetch_jwks().await;
+    let held_ids = place_holds(lender_desk).await;
+    let paths = ["/v1/account", "/v1/statement", "/v1/checks?reference=held"];
+    let fetch_documents = async || {
+        let mut documents = Vec::<Value>::new();
+        for path in paths {
+            documents.push(lender_desk.fetch_json(path).await);
+        }
+        documents
+    };
+    let earlier_documents = fetch_documents().await;
+
+    let load = Load::start_racing(desks.to_vec(), earlier_jobs.clone());
+    // The second removal passes on the jobs of the first.
+    for shard in [0, 1] {
+        load.wait_for_new_checks().await;
+        let processes = list_processes(&cluster, shard);
+        let removal =
+            format!("authority remove-shard {shard} --directory authority --status status.json");
+        save_status(&cluster).await;
+        assert_refused(cluster.get_directory(), &removal, &["is not retired"]).await;
+        run_authority_when_ready(&cluster, &format!("retire-shard {shard}")).await;
+        assert_refused(
+            cluster.get_directory(),
+            &removal,
+            &["has not begun to import"],
+        )
+        .await;
+        install_selectively(&cluster, |&node| node == parse_node("bank:bank-00")).await;
+        restart_leader(&cluster, shard).await;
+        restart_leader(&cluster, shard + 1).await;
+        run_authority_when_ready(&cluster, &format!("remove-shard {shard}")).await;
+        stop_removed_shard(&cluster, &all_desks, shard, &processes).await;
+    }
+    load.wait_for_new_checks().await;
+    let job_count = load.finish().await;
+    let agent = parse_node("bank:bank-00:1");
+    let outage_count = fetch_metric(&cluster, agent, "bulwark_agent_is_shard_down").await;
+    assert_eq!(outage_count, 0.0);
+
+    // This agent has never seen the removed shards, or their keys.
+    install_selectively(&cluster, |_| true).await;
+    cluster.kill_process(agent).unwrap();
+    std::fs::remove_dir_all(cluster.get_process(agent).unwrap().data_directory).unwrap();
+    start_agent(&cluster, agent).await;
+    assert_eq!(desks[1].fetch_jwks().await, keys);
+    assert_eq!(run_checks(&desks[1], "earlier").await, earlier_jobs);
+    let (later_ids, _) = list_jobs(&desks[1], cursor).await;
+    let all_ids = [earlier_ids, later_ids].concat();
+    assert_eq!(
+        [all_ids.len(), BTreeSet::from_iter(&all_ids).len()],
+        [job_count; 2]
+    );
+    let cursor = first_page["next_cursor"].as_str().unwrap();
+    assert_eq!(list_jobs(&desks[1], cursor.into()).await.0, all_ids[11..]);
+    let statement: Value = desks[1].fetch_json("/v1/statement").await;
+    assert_eq!(statement["total"]["charged_count"], job_count);
+    assert_eq!(fetch_documents().await, earlier_documents);
+
+    webhook.set_available(true);
+    let count_callbacks = |job: &JobDocument| webhook.list_callbacks(job.job_id).len();
+    let has_callbacks = async || earlier_jobs.iter().all(|job| count_callbacks(job) > 0);
+    wait_until("the undelivered callbacks arrive", has_callbacks).await;
+    for job in &earlier_jobs {
+        desks[0].redeliver_callback(job.job_id).await;
+    }
+    let has_callbacks = async || earlier_jobs.iter().all(|job| count_callbacks(job) > 1);
+    wait_until("the redeliveries arrive", has_callbacks).await;
+
+    // A fence of the sibling's budgets and holds needs no removed shard.
+    cluster.kill_process(parse_node("bank:bank-01:1")).unwrap();
+    for id in held_ids {
+        let job = (lender_desk.run_check(&format!("quote-{id}"), &build_large_request(&id))).await;
+        assert_eq!(job.missing_contributors, Some(Vec::new()));
+        assert!(!job.verdict.unwrap().approved, "the hold on {id} is lost");
+    }
+    for index in 0..3 {
+        let key = format!("fenced-{index}");
+        let job = desks[0].run_check(&key, &build_request("fenced")).await;
+        assert_approved(&job, &keys);
+    }
+
+    start_agent(&cluster, parse_node("bank:bank-01:1")).await;
+    let plan = "process = []\nsettings.retention_seconds = 1";
+    std::fs::write(cluster.get_directory().join("retention.toml"), plan).unwrap();
+    revise_topology(&cluster, "configure --plan retention.toml").await;
+    wait_until("retention has deleted the imported jobs", async || {
+        let status: ClusterStatus = desks[0].fetch_json("/v1/cluster").await;
+        let imports = &status.shards[&ShardId(2)].as_ref().unwrap().imports;
+        Vec::from_iter(imports.values().map(|import| import.entry_count)) == [0, 0]
+    })
+    .await;
+    let account: Value = desks[0].fetch_json("/v1/account").await;
+    assert_eq!(account["charged_count"], job_count + 3);
+    let retirement = "authority retire-shard 2 --force --directory authority";
+    assert_refused(cluster.get_directory(), retirement, &["no other shard"]).await;
+}
+
+#[tokio::test]
+async fn heir_that_lacks_a_removed_shard_reports_its_jobs_as_lost() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, topology) = (connect_desk(&cluster), cluster.get_topology());
+    let jobs = run_checks(&desk, "key").await;
+    let is_kept = |job: &JobDocument| topology.get_job_shard(job.job_id) == ShardId(0);
+    let (_, cursor) = list_jobs(&desk, "v1".into()).await;
+    let (processes, plans) = (list_processes(&cluster, 1), plan_shard(&cluster, 1));
+
+    // A heir that is restored before the removal imports the shard again.
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    run_authority(&cluster, "retire-shard 1 --force").await;
+    install_selectively(&cluster, |_| true).await;
+    let wait_for_import = async || {
+        wait_until("the import is complete", async || {
+            let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
+            (status.shards[&ShardId(0)].as_ref())
+                .is_some_and(|heir| heir.imports.values().any(|import| import.is_complete))
+        })
+        .await
+    };
+    wait_for_import().await;
+    recover_shard(&cluster, 0, "backup").await;
+    wait_for_import().await;
+    run_authority_when_ready(&cluster, "remove-shard 1").await;
+    stop_removed_shard(&cluster, std::slice::from_ref(&desk), 1, &processes).await;
+    assert_eq!(run_checks(&desk, "key").await, jobs);
+    let (_, later_cursor) = list_jobs(&desk, "v1".into()).await;
+    assert_eq!(later_cursor.rsplit('.').next(), cursor.rsplit('.').next());
+
+    // After it, only a backup from after the import has the jobs.
+    recover_shard(&cluster, 0, "backup").await;
+    wait_for_import().await;
+    let (ids, last_cursor) = list_jobs(&desk, "v1".into()).await;
+    assert_eq!(ids.len(), jobs.iter().filter(|job| is_kept(job)).count());
+    assert_ne!(last_cursor.rsplit('.').next(), cursor.rsplit('.').next());
+    for (job, retry) in jobs.iter().zip(run_checks(&desk, "key").await) {
+        assert_eq!(retry.job_id == job.job_id, is_kept(job));
+    }
+
+    for node in processes {
+        std::fs::remove_dir_all(cluster.get_process_directory(node).path).unwrap();
+    }
+    let requests = generate_keys(&cluster, plans, "").await;
+    let addition = format!("authority add {requests} --directory authority");
+    assert_refused(
+        cluster.get_directory(),
+        &addition,
+        &["cannot be used again"],
+    )
+    .await;
+}

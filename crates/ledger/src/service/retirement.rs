@@ -1,0 +1,185 @@
+//! Moves a retired shard's jobs and registers into its heir's log. The heir's leader pulls one page at a time,
+//! and its log has the cursor, so the import continues across any restart of either shard.
+//!
+//! Invariant: a shard serves under a record only once it has a complete history of each removed shard that it holds.
+
+use std::{convert::Infallible, time::Duration};
+
+use bulwark_messages::ledger_api::{
+    BankResponse, ExportCursor, ExportPosition, HistoryRequest, LedgerRequest, LedgerResponse,
+    ShardSummary,
+};
+use bulwark_transport::{LedgerClient, Network};
+use bulwark_types::{
+    ids::{BankId, ShardId},
+    record::ClusterRecord,
+};
+use tokio::time::sleep;
+
+use super::{Ledger, RequestError, retention::BATCH_ENTRY_COUNT, validation::require};
+use crate::{command::Command, store::EntryKey};
+
+/// Limits an import to about 10,000 jobs/s. A faster one would push the keys of new jobs out of `recent_keys`.
+const PAGE_INTERVAL: Duration = Duration::from_millis(50);
+/// The timeout of a page, and the wait after a failed one.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Ledger {
+    /// Imports each shard of which this one is the heir, while this replica leads.
+    pub(crate) async fn import_shards_forever(&self, network: &Network) -> Infallible {
+        let mut records = self.records.subscribe();
+        loop {
+            self.wait_for_leadership().await;
+            let retirement = records.borrow_and_update().find_open_retirement();
+            match retirement.filter(|&(_, heir)| heir == self.shard) {
+                Some((source, _)) => self.import_shard(network, source).await,
+                None => drop(records.changed().await),
+            }
+        }
+    }
+
+    /// Returns once this replica no longer leads, or `source` is removed.
+    async fn import_shard(&self, network: &Network, source: ShardId) {
+        let client = LedgerClient::new(network.clone(), source);
+        while self.require_leadership().is_ok() && !self.records.get_record().is_removed(source) {
+            let cursor = self.shared.core.lock().state.get_import_cursor(source);
+            let Some(cursor) = cursor else {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            match self.import_page(&client, source, cursor).await {
+                Ok(()) if matches!(cursor.position, ExportPosition::Entries(_)) => {
+                    sleep(PAGE_INTERVAL).await
+                }
+                Ok(()) => {}
+                Err(cause) => {
+                    tracing::info!(%source, cause, "waiting for the retired shard");
+                    client.exchange_records().await;
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn import_page(
+        &self,
+        client: &LedgerClient,
+        source: ShardId,
+        cursor: ExportCursor,
+    ) -> Result<(), String> {
+        let reply = client.request(LedgerRequest::Export(cursor), RETRY_INTERVAL);
+        let command = match reply.await.map_err(|error| error.to_string())?.response {
+            LedgerResponse::Exported(bytes) => {
+                Command::decode(&bytes).map_err(|error| error.to_string())?
+            }
+            LedgerResponse::Rejected(reason) => return Err(reason),
+            _ => return Err("the response has the wrong type".into()),
+        };
+        if !matches!(&command, Command::Import(page) if page.source == source) {
+            return Err(format!("the response is no page of shard {source}"));
+        }
+        let proposal = async {
+            self.commit_min_version().await?;
+            self.propose_command(command).await
+        };
+        (proposal.await.map(drop)).map_err(|error| format!("cannot log a page: {error:?}"))
+    }
+
+    /// Seals this shard once its last job has ended, and returns the page at `cursor` to a replica of `caller`.
+    pub(super) async fn export_page(
+        &self,
+        caller: ShardId,
+        cursor: ExportCursor,
+    ) -> Result<LedgerResponse, RequestError> {
+        self.commit_min_version().await?;
+        let (record, shards) = (self.commit_record().await?, (self.shard, caller));
+        require!(
+            record.find_open_retirement() == Some(shards),
+            "shard {caller} is not the heir of shard {} in revision {}",
+            self.shard,
+            record.revision
+        );
+        if !self.is_sealed() {
+            self.propose_command(Command::Seal).await?;
+        }
+        let (is_final, recovery_id) = {
+            let state = &self.shared.core.lock().state;
+            (
+                state.is_sealed() && state.can_seal(),
+                state.get_recovery_id(),
+            )
+        };
+        require!(is_final, "the shard has a live job, or needs a recovery");
+        let position = match cursor.recovery_id == recovery_id {
+            true => cursor.position,
+            false => ExportPosition::Start,
+        };
+        let mut entries = Vec::new();
+        if let ExportPosition::Entries(start) = position {
+            let sequences = (start..self.get_retained_sequences().end).take(BATCH_ENTRY_COUNT);
+            entries = (self.read_entries(sequences.map(EntryKey::Sequence).collect())).await?;
+        }
+        let page = (self.shared.core.lock().state).build_export_page(shards, position, entries);
+        Ok(LedgerResponse::Exported(Command::Import(page).encode()))
+    }
+
+    pub(super) fn is_sealed(&self) -> bool {
+        self.shared.core.lock().state.is_sealed()
+    }
+
+    /// Fails if a write of a register may have been ignored.
+    pub(super) fn require_unsealed(&self) -> Result<(), RequestError> {
+        require!(!self.is_sealed(), "shard {} is retired", self.shard);
+        Ok(())
+    }
+
+    /// Gives up each removed shard that this one holds under `record` and has not imported: the removal was
+    /// forced, or a restore has lost the import.
+    pub(super) async fn abandon_missing_imports(
+        &self,
+        record: &ClusterRecord,
+    ) -> Result<(), RequestError> {
+        let heir = self.shard;
+        for origin in record.list_removed_shards() {
+            if record.find_holder(origin) == heir && self.find_import(origin).is_none() {
+                self.propose_command(Command::AbandonImport { origin, heir })
+                    .await?;
+                tracing::error!(%origin, "this shard has no complete copy of a removed one, whose jobs are lost");
+            }
+        }
+        Ok(())
+    }
+
+    fn find_import(&self, origin: ShardId) -> Option<(u64, u64)> {
+        self.shared.core.lock().state.find_import(origin)
+    }
+
+    pub(super) async fn read_imported(
+        &self,
+        bank: BankId,
+        origin: ShardId,
+        request: HistoryRequest,
+    ) -> Result<BankResponse, RequestError> {
+        let Some((base, recovery_id)) = self.find_import(origin) else {
+            return Err(RequestError::Rejected(format!(
+                "shard {} has not imported shard {origin}",
+                self.shard
+            )));
+        };
+        Ok(match request {
+            HistoryRequest::GetShardSummary => BankResponse::ShardSummary(ShardSummary {
+                recovery_id,
+                ..self.read_summary().await?
+            }),
+            HistoryRequest::GetAccount => BankResponse::Account(
+                (self.shared.core.lock().state).get_history_account(bank, base),
+            ),
+            HistoryRequest::ScanJobs(scan) => {
+                BankResponse::JobBatch(self.scan_jobs(bank, base, scan).await?)
+            }
+            HistoryRequest::SumFees(query) => {
+                BankResponse::FeeSums(self.sum_fees(bank, base, query).await?)
+            }
+        })
+    }
+}

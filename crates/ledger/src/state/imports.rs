@@ -1,0 +1,333 @@
+//! The jobs of removed shards. Cursors count a shard's entries, and periods search them by time, so they cannot
+//! join the heir's own sequence. Each history gets its own range of bank sequence numbers, from its *base* on.
+//!
+//! Invariant: a complete history equals that of its sealed shard under one recovery ID, less what retention has
+//! removed since. An entry whose base has no history counts as pruned.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bulwark_messages::ledger_api::{Account, ExportCursor, ExportPosition, ImportStatus};
+use bulwark_types::{
+    hold_table::{HoldEntry, HoldRegister, HoldTable},
+    ids::{BankId, GroupId, PublicKey, ShardId},
+    sibling_register::SiblingRegister,
+    time::Timestamp,
+};
+
+use super::{Event, LedgerState, TerminalEntry, bank::Bank};
+
+/// The distance between two bases. The shard's own history has base 0.
+const BASE_STEP: u64 = 1 << 48;
+
+pub(crate) fn get_base(bank_sequence: u64) -> u64 {
+    bank_sequence - bank_sequence % BASE_STEP
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct ImportedHistory {
+    pub origin: ShardId,
+    pub recovery_id: u64,
+    pub is_complete: bool,
+    /// Only their totals and sequence numbers are used.
+    pub banks: BTreeMap<BankId, Bank>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct OpenImport {
+    pub source: ShardId,
+    pub cursor: ExportCursor,
+    /// Added to the source's bank sequence numbers.
+    pub offset: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct Imports {
+    /// By their bases.
+    pub histories: BTreeMap<u64, ImportedHistory>,
+    /// No base is used twice, since the store can still have entries of an abandoned import.
+    pub last_base: u64,
+    pub open_import: Option<OpenImport>,
+    pub group_keys: BTreeMap<GroupId, PublicKey>,
+}
+
+/// One step of the import of a sealed shard.
+#[derive(Debug, Clone)]
+pub struct ImportPage {
+    pub(crate) source: ShardId,
+    pub(crate) heir: ShardId,
+    pub(crate) cursor: ExportCursor,
+    /// `None` in the last page.
+    pub(crate) next_position: Option<ExportPosition>,
+    pub(crate) content: PageContent,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum PageContent {
+    Start {
+        /// By their bases in the source, without their banks.
+        histories: BTreeMap<u64, ImportedHistory>,
+        group_keys: BTreeMap<GroupId, PublicKey>,
+        complete_since: Timestamp,
+        max_timeout_ms: u64,
+    },
+    Holds {
+        bank: BankId,
+        entries: Vec<(Timestamp, HoldEntry)>,
+    },
+    /// Follows the bank's last `Holds`.
+    Registers {
+        bank: BankId,
+        holds: Box<HoldRegister>,
+        siblings: SiblingRegister,
+        webhooks: BTreeMap<u8, bool>,
+    },
+    Totals {
+        bank: BankId,
+        base: u64,
+        totals: Box<Bank>,
+    },
+    /// Each with whether its callback is undelivered.
+    Entries(Vec<(Arc<TerminalEntry>, bool)>),
+    Nothing,
+}
+
+impl Bank {
+    /// Raises all sequence numbers by `offset`. The entries follow.
+    fn prepare_import(mut self, offset: u64) -> Self {
+        self.pruned_count += offset;
+        self.entry_count = self.pruned_count;
+        for sequences in [&mut self.lost_sequences, &mut self.withdrawn_sequences] {
+            *sequences = sequences.iter().map(|sequence| sequence + offset).collect();
+        }
+        for block in &mut self.fee_blocks {
+            (block.start, block.end) = (block.start + offset, block.end + offset);
+        }
+        self
+    }
+}
+
+impl LedgerState {
+    /// Returns the state of `bank` in the history that has `bank_sequence`.
+    pub(crate) fn find_bank(&self, bank: BankId, bank_sequence: u64) -> Option<&Bank> {
+        match get_base(bank_sequence) {
+            0 => self.banks.get(&bank),
+            base => self.imports.histories.get(&base)?.banks.get(&bank),
+        }
+    }
+
+    pub(super) fn find_bank_mut(&mut self, bank: BankId, bank_sequence: u64) -> Option<&mut Bank> {
+        match get_base(bank_sequence) {
+            0 => Some(self.banks.entry(bank).or_default()),
+            base => (self.imports.histories.get_mut(&base)?.banks).get_mut(&bank),
+        }
+    }
+
+    /// Like [`Self::get_bank_sequences`], in the history that has `bank_sequence`.
+    pub fn get_history_sequences(&self, bank: BankId, bank_sequence: u64) -> Range<u64> {
+        let first = get_base(bank_sequence) + 1;
+        (self.find_bank(bank, bank_sequence)).map_or(first..first, |bank| {
+            bank.pruned_count + 1..bank.entry_count + 1
+        })
+    }
+
+    /// Returns the fee totals of `bank` in the history with `base`.
+    pub fn get_history_account(&self, bank: BankId, base: u64) -> Account {
+        (self.find_bank(bank, base)).map_or_else(Account::default, |bank| bank.account)
+    }
+
+    pub(crate) fn list_complete_histories(&self) -> impl Iterator<Item = (u64, &ImportedHistory)> {
+        (self.imports.histories.iter())
+            .filter(|(_, history)| history.is_complete)
+            .map(|(&base, history)| (base, history))
+    }
+
+    /// Iterates over each bank of this shard and of each complete import, with the base of that history.
+    pub fn list_bank_histories(&self) -> impl Iterator<Item = (BankId, u64)> {
+        let imported = (self.list_complete_histories())
+            .flat_map(|(base, history)| history.banks.keys().map(move |&bank| (bank, base)));
+        self.list_banks().map(|bank| (bank, 0)).chain(imported)
+    }
+
+    /// Returns the base and the recovery ID of the history of `origin`, if it is complete.
+    pub fn find_import(&self, origin: ShardId) -> Option<(u64, u64)> {
+        (self.list_complete_histories())
+            .find(|(_, history)| history.origin == origin)
+            .map(|(base, history)| (base, history.recovery_id))
+    }
+
+    /// Iterates over the shards whose import is complete.
+    pub fn list_imported_shards(&self) -> impl Iterator<Item = ShardId> {
+        (self.list_complete_histories()).map(|(_, history)| history.origin)
+    }
+
+    /// Iterates over the imports, complete or not.
+    pub fn list_import_statuses(&self) -> impl Iterator<Item = (ShardId, ImportStatus)> {
+        self.imports.histories.values().map(|history| {
+            let counts = (history.banks.values()).map(|bank| bank.entry_count - bank.pruned_count);
+            let status = ImportStatus {
+                is_complete: history.is_complete,
+                entry_count: counts.sum(),
+            };
+            (history.origin, status)
+        })
+    }
+
+    /// Iterates over the keys of this shard's groups, and of those of imported shards.
+    pub fn list_all_group_keys(&self) -> impl Iterator<Item = (GroupId, PublicKey)> {
+        let imported = (self.imports.group_keys.iter()).map(|(&group, &key)| (group, key));
+        self.list_group_keys().chain(imported)
+    }
+
+    /// Returns the next page that this shard needs of `source`, if any.
+    pub fn get_import_cursor(&self, source: ShardId) -> Option<ExportCursor> {
+        let open_import = (self.imports.open_import).filter(|import| import.source == source);
+        (self.find_import(source).is_none())
+            .then(|| open_import.map_or_else(ExportCursor::default, |import| import.cursor))
+    }
+
+    fn discard_open_import(&mut self) {
+        self.imports.open_import = None;
+        (self.imports.histories).retain(|_, history| history.is_complete);
+    }
+
+    /// Applies `page` if it is the next one, or the first under another recovery ID.
+    pub(super) fn import_page(&mut self, page: ImportPage, events: &mut Vec<Event>) {
+        let (source, Some(expected)) = (page.source, self.get_import_cursor(page.source)) else {
+            return;
+        };
+        if page.cursor.position == ExportPosition::Start
+            && (expected.position == ExportPosition::Start
+                || expected.recovery_id != page.cursor.recovery_id)
+        {
+            self.discard_open_import();
+        } else if page.cursor != expected {
+            return;
+        }
+        let offset = (self.imports.open_import)
+            .map_or(self.imports.last_base + BASE_STEP, |import| import.offset);
+        self.import_content(page.content, (source, page.heir), offset, events);
+        self.imports.open_import = page.next_position.map(|position| OpenImport {
+            source,
+            cursor: ExportCursor {
+                position,
+                ..page.cursor
+            },
+            offset,
+        });
+        if page.next_position.is_none() {
+            (self.imports.histories.values_mut()).for_each(|history| history.is_complete = true);
+        }
+    }
+
+    fn import_content(
+        &mut self,
+        content: PageContent,
+        (source, heir): (ShardId, ShardId),
+        offset: u64,
+        events: &mut Vec<Event>,
+    ) {
+        match content {
+            PageContent::Start {
+                histories,
+                group_keys,
+                complete_since,
+                max_timeout_ms,
+            } => {
+                for (base, history) in histories {
+                    self.imports.last_base = base + offset;
+                    self.imports.histories.insert(base + offset, history);
+                }
+                self.imports.group_keys.extend(group_keys);
+                self.complete_since = self.complete_since.max(complete_since);
+                self.max_timeout_ms = self.max_timeout_ms.max(max_timeout_ms);
+            }
+            PageContent::Holds { bank, entries } => {
+                let table = self.get_mutable_table(bank);
+                (entries.iter())
+                    .for_each(|(stored_at, entry)| table.write_entry(entry, *stored_at));
+            }
+            PageContent::Registers {
+                bank,
+                holds,
+                siblings,
+                webhooks,
+            } => {
+                self.absorb_registers(bank, (source, heir), *holds, &siblings);
+                let own_webhooks = &mut self.banks.entry(bank).or_default().webhooks;
+                own_webhooks.extend(webhooks.into_iter().filter(|&(_, has_webhook)| has_webhook));
+            }
+            PageContent::Totals { bank, base, totals } => {
+                if let Some(history) = self.imports.histories.get_mut(&(base + offset)) {
+                    history.banks.insert(bank, totals.prepare_import(offset));
+                }
+            }
+            PageContent::Entries(entries) => {
+                for (entry, has_callback) in entries {
+                    self.import_entry(Arc::unwrap_or_clone(entry), offset, has_callback, events);
+                }
+            }
+            PageContent::Nothing => {}
+        }
+    }
+
+    fn absorb_registers(
+        &mut self,
+        bank: BankId,
+        (source, heir): (ShardId, ShardId),
+        holds: HoldRegister,
+        siblings: &SiblingRegister,
+    ) {
+        let history = (heir, self.get_recovery_id());
+        let table = HoldTable {
+            register: holds,
+            ..HoldTable::default()
+        };
+        (self.get_mutable_table(bank)).absorb_table(&table, source, history);
+        (self.banks.entry(bank).or_default().sibling_register).absorb_register(siblings, source);
+    }
+
+    fn import_entry(
+        &mut self,
+        mut entry: TerminalEntry,
+        offset: u64,
+        has_callback: bool,
+        events: &mut Vec<Event>,
+    ) {
+        (entry.sequence, entry.bank_sequence) = (self.next_sequence, entry.bank_sequence + offset);
+        let Some(bank) = self.find_bank_mut(entry.record.header.submitter, entry.bank_sequence)
+        else {
+            return;
+        };
+        bank.entry_count = bank.entry_count.max(entry.bank_sequence);
+        let undelivered = has_callback.then(|| entry.record.clone());
+        self.emit_entry(entry, events);
+        if let Some(record) = undelivered {
+            self.append_terminal_entry(record, None, events);
+        }
+    }
+
+    /// Gives the removed shard `origin` an empty history under a new recovery ID, unless it has a complete one.
+    pub(super) fn abandon_import(&mut self, origin: ShardId, heir: ShardId) {
+        if self.find_import(origin).is_some() {
+            return;
+        }
+        self.discard_open_import();
+        let recovery_id = u64::from_le_bytes(self.seed.as_chunks().0[0]);
+        self.imports.last_base += BASE_STEP;
+        let history = ImportedHistory {
+            origin,
+            recovery_id,
+            is_complete: true,
+            banks: BTreeMap::new(),
+        };
+        (self.imports.histories).insert(self.imports.last_base, history);
+        self.complete_since = self.complete_since.max(self.time);
+        for id in Vec::from_iter(self.list_banks()) {
+            let (holds, siblings) = Default::default();
+            self.absorb_registers(id, (origin, heir), holds, &siblings);
+            let bank = self.banks.entry(id).or_default();
+            bank.sibling_register.assume_lost_fences(recovery_id);
+            bank.forget_absent_webhooks();
+        }
+    }
+}
