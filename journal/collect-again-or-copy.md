@@ -5,7 +5,7 @@ its submitter, reads every bank, and can cost a unit of budget. 1ae7cd0 kept the
 
 ## What was built
 
-The commit "Prototype copies of the inputs at the replicas" is the strongest form of the copies, and the next commit removes it. Each bank also sends its input to three replicas, and its vote counts
+Commit 9f871e11 is the strongest form of the copies, and the next commit removes it. Each bank also sends its input to three replicas, and its vote counts
 once they have synced it. A stalled row gets another lease with the same inputs as soon as its group is available, which needs no bank and no budget. Inputs are sealed for one group, so copies cannot help
 if that stays down. The prototype therefore *also* collects again, and the first lease wins.
 

@@ -76,3 +76,11 @@ Seeds 0 to 9,999 passed on e99bcfb, in the release profile, 25 on each of 400 ma
 | Collecting again gives a free verdict, or reuses a mask | `repeat-opened-attempt`, `reused-attempt`, `free-second-attempt`, `constant-verdict-nonce` |
 | The leader invents or changes a row | `unchecked-row-borrower`, `unbound-row-policy`, `unchecked-batch-mac`, `unchecked-application-commitment` |
 | A refusal without a linearizable read, or a refund while the lease can commit | `refuse-without-read`, `refund-before-commit` |
+
+Two patches survived 100 random seeds at first. `refuse-without-read` needs a deposed leader that refuses at once, so it now has a directed test. The former `reused-triple-range` changed only
+the state's record of leased blocks, which the leader's own record masks. It now changes the leader's, which decides an early start.
+
+## Runs on batches
+
+At 5a8c2238, 1,999 of seeds 0 to 1,999 passed. Seed 642 [expired an invalid job](bug-missing-blocks-expire-invalid-job.md), which is fixed. Mixed seeds 3,200 to 3,299 passed. Seed 3206 had once expired a job on the
+former path; its draws are now different, so that expiry stays undiagnosed. Nine seeds of `--pauses` consumed 1.004 times the triples that they needed.

@@ -8,6 +8,7 @@
 mod agents;
 mod cluster_scenario;
 mod corruption;
+mod deposed_leader_scenario;
 mod durability_scenario;
 mod failover_scenario;
 mod faults;
@@ -21,6 +22,7 @@ mod world;
 
 pub use cluster_scenario::{Changes, run_cluster_seed};
 pub use corruption::{build_sample_check, fuzz_seed};
+pub use deposed_leader_scenario::run_deposed_leader_seed;
 pub use durability_scenario::run_durability_seed;
 pub use failover_scenario::{FailoverReport, run_failover_seed};
 pub use outage_scenario::run_outage_seed;

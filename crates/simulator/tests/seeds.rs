@@ -1,6 +1,7 @@
 //! The quick subset of seeds. The `bulwark-simulator` binary runs more.
 
-use bulwark_simulator::{Summary, run_seed};
+use bulwark_messages::ledger_api::LedgerResponse;
+use bulwark_simulator::{Summary, run_deposed_leader_seed, run_seed};
 
 #[test]
 fn promises_hold_and_every_outcome_occurs() {
@@ -23,4 +24,13 @@ fn a_seed_replays_exactly() {
     for seed in 100..106 {
         assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
     }
+}
+
+#[test]
+fn deposed_leader_refuses_no_key_that_has_a_job() {
+    let response = run_deposed_leader_seed(0);
+    assert!(
+        matches!(response, Some(LedgerResponse::NotLeader(_))),
+        "P7: the deposed leader answered {response:?}"
+    );
 }
