@@ -59,20 +59,18 @@ struct BorrowerIndex {
     by_reduced_text: HashMap<String, BTreeSet<ClaimId>>,
 }
 
+/// Returns the reduced text of an `id` that the schemes refuse.
+fn reduce_free_form_id(id: &str) -> String {
+    let text = IdSchemes::default().parse_cell_with(id, |_, text| reduce_key_text(text));
+    (text.unwrap_or_else(|_| reduce_key_text(&id.to_lowercase()))).to_string()
+}
+
 impl BorrowerIndex {
     fn set_presence(&mut self, claim: &Claim, is_present: bool) {
         for id in &claim.borrower_ids {
             let (index, text) = match self.schemes.parse_cell_with(id, |_, text| text.to_owned()) {
                 Ok(text) => (&mut self.by_key_text, text),
-                Err(_) => {
-                    let text = (IdSchemes::default()
-                        .parse_cell_with(id, |_, text| text.to_owned()))
-                    .unwrap_or_else(|_| id.to_lowercase());
-                    (
-                        &mut self.by_reduced_text,
-                        reduce_key_text(&text).to_string(),
-                    )
-                }
+                Err(_) => (&mut self.by_reduced_text, reduce_free_form_id(id)),
             };
             let ids = index.entry(text.clone()).or_default();
             set_presence(ids, claim.id, is_present);
@@ -83,12 +81,19 @@ impl BorrowerIndex {
     }
 
     fn list_claim_ids(&self, borrower: &BorrowerId) -> impl Iterator<Item = &ClaimId> {
-        let text = borrower.as_key_text();
-        let former_ids = (!self.by_reduced_text.is_empty())
-            .then(|| self.by_reduced_text.get(&*reduce_key_text(text)));
-        (self.by_key_text.get(text).into_iter())
-            .chain(former_ids.flatten())
-            .flatten()
+        let find_former_ids = |text: &str| {
+            (!self.by_reduced_text.is_empty())
+                .then(|| self.by_reduced_text.get(&*reduce_key_text(text)))?
+        };
+        let find_ids = |_, text: &str| [self.by_key_text.get(text), find_former_ids(text)];
+        // The schemes may have changed since the request was parsed, and with them the key text of its ID.
+        let id = borrower.as_submitted();
+        let sets = match self.by_key_text.is_empty() && self.by_reduced_text.is_empty() {
+            true => [None; 2],
+            false => (self.schemes.parse_cell_with(id, find_ids))
+                .unwrap_or_else(|_| [None, self.by_reduced_text.get(&reduce_free_form_id(id))]),
+        };
+        sets.into_iter().flatten().flatten()
     }
 }
 
@@ -194,7 +199,7 @@ impl ClaimStore {
         })
     }
 
-    /// Returns what `rows`, whose IDs follow `schemes`, must count at ledger time `time`.
+    /// Returns what `rows` must count under `schemes`, at ledger time `time`.
     pub fn find_held_claims(
         &mut self,
         rows: &[PositionQuery],

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::HoldKeeper;
 use crate::{
-    claim::{Claim, ClaimState},
+    claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
     timing::{FENCE_TIMEOUT, JOIN_INTERVAL, SYNC_INTERVAL},
 };
@@ -58,16 +58,16 @@ impl HoldKeeper {
         Ok(())
     }
 
-    /// Looks up the outcomes of the claims whose deadlines have passed, or with `includes_live` of all.
-    async fn settle_claims(&self, host: &impl Host, includes_live: bool) {
+    /// Looks up the outcomes of the unsettled claims that `is_selected` accepts.
+    async fn settle_claims(&self, host: &impl Host, mut is_selected: impl FnMut(ClaimId) -> bool) {
         let (claims, mut silent_shards) = {
             let state = &mut *self.state.lock();
             let time = state.get_time(host);
             state.store.remove_ended_claims(time);
             // A cancelled request leaves its job there.
             (state.releasing_jobs).retain(|&id| state.store.list_job_claims(id).next().is_some());
-            let claims = (state.store.list_unsettled_claims())
-                .filter(|claim| includes_live || claim.deadline < time);
+            let claims =
+                (state.store.list_unsettled_claims()).filter(|claim| is_selected(claim.id));
             let silent_shards = BTreeSet::from_iter(state.membership.list_silent_shards());
             (Vec::from_iter(claims.cloned()), silent_shards)
         };
@@ -86,6 +86,7 @@ impl HoldKeeper {
     }
 
     pub(super) async fn settle_claims_forever(&self, host: &impl Host) {
+        let mut seen_ids = BTreeSet::new();
         loop {
             let new_epoch = self.wait_until(|state| {
                 (state.membership.get_epoch()).filter(|&epoch| state.settled_epoch != Some(epoch))
@@ -94,7 +95,13 @@ impl HoldKeeper {
             if new_epoch.is_some() {
                 self.request_write();
             }
-            self.settle_claims(host, new_epoch.is_some()).await;
+            // The agent that has submitted a job usually announces its outcome within one interval.
+            let former_ids = std::mem::take(&mut seen_ids);
+            let is_selected = |id| {
+                seen_ids.insert(id);
+                new_epoch.is_some() || former_ids.contains(&id)
+            };
+            self.settle_claims(host, is_selected).await;
             self.update_state(|state| state.settled_epoch = new_epoch.or(state.settled_epoch));
         }
     }
