@@ -20,3 +20,6 @@ Two tests changed, since a fence now covers single budgets. In both, the fenced 
 A model that wrote neither change has reviewed both. Each still requires zero queries of the fenced budget, before and after the sibling returns. The first test still requires
 the exact denial, and the second adds an exact count for another budget. `fence_of_very_many_budgets_is_an_outage_and_ends_with_the_catch_up` has the former expectations of
 `CatchingUp` and of an unready agent. The model's assertion that an unused budget keeps its size is skipped only in the new variant with a damaged journal.
+
+Each batch states the ledger's history, so `Denial::NeedsHistory` is gone, and with it one assertion of `retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id`.
+The journal's tests had used the former path's requests, without a recovery ID. With a batch's, two tests of the import failed: a retry across the upgrade cost a second unit. That is fixed, and both are unchanged.

@@ -20,7 +20,7 @@ use bulwark_types::{
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::{sync::watch, time::Instant};
 
-pub use self::charging::{Decision, RowRequest};
+use self::charging::Decision;
 use crate::{
     contribution_metrics::ContributionMetrics, delay::DelayMeter, former_format::FormerFormat,
     host::Host, input_store::InputStore, refusal::Refusal, timing::MAX_TIME_TO_DEADLINE_MS,
@@ -148,12 +148,7 @@ impl Contributor {
 
     /// Counts and logs `amounts` if they make the job fail. That failure names no bank, so only this one
     /// learns that it is at fault.
-    pub fn report_if_unusable(
-        &self,
-        amounts: &[u64; VALUE_COUNT],
-        submitter: BankId,
-        job_id: JobId,
-    ) {
+    fn report_if_unusable(&self, amounts: &[u64; VALUE_COUNT], submitter: BankId, job_id: JobId) {
         if amounts.iter().any(|&cents| cents > MAX_AMOUNT_CENTS) {
             self.metrics.unusable_contributions.increment(1);
             if self.error_log.try_acquire() {
@@ -163,7 +158,7 @@ impl Contributor {
     }
 
     /// Counts the `decisions` of one request, each with its submitter, in the metrics and the delay.
-    pub fn record_decisions<'a>(
+    fn record_decisions<'a>(
         &self,
         requested_at: Instant,
         decisions: impl IntoIterator<Item = (BankId, &'a Decision)>,

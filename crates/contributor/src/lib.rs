@@ -16,7 +16,7 @@ mod refusal;
 pub mod timing;
 
 pub use borrower_hasher::BorrowerHasher;
-pub use contributor::{Contributor, Decision, KeyCache, RowRequest};
+pub use contributor::{Contributor, KeyCache};
 pub use former_format::FormerFormat;
 pub use host::{GroupReaders, Host, Positions};
 pub use refusal::{JournalUnavailable, Refusal, group_failures};

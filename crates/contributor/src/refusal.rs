@@ -64,7 +64,7 @@ pub enum Refusal {
 impl Refusal {
     /// Returns whether the ledger, and not the submitter alone, shows that the agent's files differ from
     /// the shard's. The bank is then missing from a consortium-wide check, and does not fail it.
-    pub fn is_mismatch(&self) -> bool {
+    fn is_mismatch(&self) -> bool {
         matches!(
             self,
             Self::KeyMismatch(_)
@@ -75,7 +75,7 @@ impl Refusal {
     }
 
     /// Returns whether the submitter has not caused this, so that the bank may be missing from its check.
-    pub fn allows_omission(&self) -> bool {
+    fn allows_omission(&self) -> bool {
         self.get_reason().is_outage() || self.is_mismatch() || *self == Self::NoBudgetUnits
     }
 

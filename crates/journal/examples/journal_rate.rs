@@ -8,6 +8,7 @@ use bulwark_journal::{
     AuditRow, BudgetKeys, HostTime, JobRequest, Journal, Limits, Outcome, Query, Row, Settings,
     build_bucket_key, timing::MAINTENANCE_INTERVAL,
 };
+use bulwark_messages::ledger_api::HistoryBounds;
 use bulwark_types::ids::{BankId, Digest, JobId, compute_sha256};
 
 const REPORT_COUNT: u64 = 10;
@@ -45,8 +46,11 @@ fn build_row(borrower: u64, job: u64, now: HostTime) -> Row {
                 deadline: now.wall_time.add_ms(3000),
                 since: now.wall_time,
                 attempt: 0,
-                recovery_id: None,
-                history: None,
+                recovery_id: 0,
+                history: HistoryBounds {
+                    complete_since: Default::default(),
+                    retention_ms: None,
+                },
             },
         }),
     }

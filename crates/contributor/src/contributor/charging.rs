@@ -279,24 +279,9 @@ impl<H: Host> Charging<'_, H> {
 
 impl Contributor {
     async fn ask_ledger(&self, host: &impl Host, pending: &mut PendingRow) {
-        let Some(Row {
-            audit,
-            query: Some(query),
-            ..
-        }) = pending.applicants.first()
-        else {
-            return;
-        };
-        let (submitter, job_id) = (audit.submitter, query.request.job_id);
-        let queries = (pending.applicants.iter_mut()).flat_map(|row| &mut row.query);
+        let submitter = pending.applicants[0].audit.submitter;
+        let queries = pending.applicants.iter().flat_map(|row| &row.query);
         match &mut pending.stage {
-            Stage::Denied(_, Denial::NeedsHistory) => {
-                let shard = host.get_topology().get_job_shard(job_id);
-                match host.get_history_bounds(shard).await {
-                    Ok(history) => queries.for_each(|query| query.request.history = Some(history)),
-                    Err(refusal) => pending.drop_query(Decision::Refused(refusal)),
-                }
-            }
             Stage::Denied(index, Denial::Exhausted(charges)) => {
                 let key = Vec::from_iter(queries)[*index].keys.key;
                 let refund = self.refund_unused_charges(host, submitter, key, take(charges));
@@ -320,7 +305,7 @@ impl Contributor {
     ///
     /// From the cancellation of `deferral` on, a row that needs a refund or a fence is deferred. `storage_time`
     /// is how long the rows have waited for the book. `before_sync` gets the tentative decisions.
-    pub async fn charge_rows(
+    pub(super) async fn charge_rows(
         &self,
         host: &impl Host,
         requests: Vec<RowRequest>,

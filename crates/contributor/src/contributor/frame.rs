@@ -175,12 +175,12 @@ impl Contributor {
                 job_id: row.get_submission_id(),
                 deadline: row.deadline,
                 attempt: row.attempt,
-                recovery_id: Some(header.id.recovery_id),
+                recovery_id: header.id.recovery_id,
                 since: request.ledger_time,
-                history: Some(HistoryBounds {
+                history: HistoryBounds {
                     complete_since: request.history_complete_since,
                     retention_ms: request.retention_ms,
-                }),
+                },
             };
             let mut queries = (subject.iter())
                 .flat_map(|subject| self.list_budget_keys(&hasher, row.submitter, subject))

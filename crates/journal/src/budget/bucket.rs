@@ -45,6 +45,7 @@ pub struct Charge {
     /// and `recovery_id` in common.
     pub(crate) unit_deadline: Timestamp,
     pub(crate) attempt: u8,
+    /// `None` for a charge of an earlier release. Only a complete history then shows that no recovery has followed.
     pub(crate) recovery_id: Option<u64>,
     /// The deadlines of the contributions: ranges, in milliseconds after `since`.
     pub(crate) deadline_ranges: Vec<(u64, u64)>,
@@ -150,19 +151,17 @@ pub struct JobRequest {
     pub deadline: Timestamp,
     /// The job's earlier leases that may have opened a verdict.
     pub attempt: u8,
-    /// The recovery ID of the job's shard, if it is known. After a recovery, an attempt can be leased again.
-    pub recovery_id: Option<u64>,
+    /// The recovery ID of the job's shard. After a recovery, an attempt can be leased again.
+    pub recovery_id: u64,
     /// No job with this contribution is leased before this ledger time.
     pub since: Timestamp,
     /// What the job's shard has stated during this request.
-    pub history: Option<HistoryBounds>,
+    pub history: HistoryBounds,
 }
 
 /// Why a budget has not taken a request.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Denial {
-    /// The job was charged with another deadline, so the request must have `history`.
-    NeedsHistory,
     /// No unit is left, unless the ledger proves that one of these jobs was never leased.
     Exhausted(Vec<Charge>),
     /// No budget has a unit, through no query of this submitter.
@@ -280,12 +279,15 @@ impl Bucket {
         request: &JobRequest,
         time: Timestamp,
         limits: Limits,
-    ) -> Result<Option<&Charge>, Denial> {
+    ) -> Option<&Charge> {
         let (agent_index, window_ms) =
             (limits.agent_index, 1000 * u64::from(limits.window_seconds));
         let charges = self.charges.iter().filter(|charge| {
             charge.job_id == request.job_id
-                && (charge.attempt, charge.recovery_id) == (request.attempt, request.recovery_id)
+                && charge.attempt == request.attempt
+                && charge
+                    .recovery_id
+                    .is_none_or(|id| id == request.recovery_id)
                 && charge.state != ChargeState::Refunded
                 && !charge.deadline_ranges.is_empty()
                 && time.get_ms_since(charge.floor.time) < window_ms
@@ -293,9 +295,8 @@ impl Bucket {
         });
         // The ledger never forgets a job before its deadline.
         let is_covering = |charge: &&Charge| {
-            charge.has_deadline(request.deadline)
-                || (request.history)
-                    .is_some_and(|history| charge.covers_retry(request.deadline, history))
+            (charge.has_deadline(request.deadline) && charge.recovery_id.is_some())
+                || charge.covers_retry(request.deadline, request.history)
         };
         let get_preference = |charge: &&Charge| {
             (
@@ -303,14 +304,7 @@ impl Bucket {
                 charge.origin == agent_index,
             )
         };
-        match charges
-            .clone()
-            .filter(is_covering)
-            .max_by_key(get_preference)
-        {
-            None if request.history.is_none() && charges.count() > 0 => Err(Denial::NeedsHistory),
-            charge => Ok(charge),
-        }
+        charges.filter(is_covering).max_by_key(get_preference)
     }
 
     /// Returns whether the job of `charge` has paid for an earlier attempt. An acknowledged job must get its
@@ -318,7 +312,8 @@ impl Bucket {
     pub fn has_earlier_attempt(&self, charge: &Charge) -> bool {
         self.charges.iter().any(|other| {
             other.attempt < charge.attempt
-                && (other.job_id, other.recovery_id) == (charge.job_id, charge.recovery_id)
+                && other.job_id == charge.job_id
+                && (other.recovery_id).is_none_or(|id| Some(id) == charge.recovery_id)
                 && other.state != ChargeState::Refunded
                 && (other.list_spans())
                     .any(|span| (span.since..=span.last_deadline).contains(&charge.unit_deadline))
@@ -340,16 +335,17 @@ impl Bucket {
             since: request.since.min(request.deadline),
             unit_deadline: request.deadline,
             attempt: request.attempt,
-            recovery_id: request.recovery_id,
+            recovery_id: Some(request.recovery_id),
             state: ChargeState::Refundable,
             cost,
             ..Charge::build_carried(sequence, limits.agent_index, floor, 0.0)
         };
-        match self.find_covering_charge(request, floor.time, limits)? {
+        match self.find_covering_charge(request, floor.time, limits) {
             Some(own) if own.origin == limits.agent_index => charge = own.clone(),
             Some(other) => {
                 (charge.since, charge.floor) = (other.since, other.floor);
-                charge.unit_deadline = other.unit_deadline;
+                (charge.unit_deadline, charge.recovery_id) =
+                    (other.unit_deadline, other.recovery_id);
                 if !other.has_unit() {
                     charge.state = ChargeState::Carried(0.0);
                 }

@@ -97,12 +97,10 @@ fn retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id() {
     ] {
         let (mut agent, mut retry) = (TestAgent::start(), build_retry(1, 1, 5));
         agent.charge_query(build_query(1, 1)).unwrap();
-        retry.request.history = None;
-        assert_eq!(agent.charge_query(retry.clone()), Err(Denial::NeedsHistory));
-        retry.request.history = Some(HistoryBounds {
+        retry.request.history = HistoryBounds {
             complete_since,
             retention_ms,
-        });
+        };
         agent.charge_query(retry).unwrap();
         assert_eq!(agent.exhaust_budget(1), expected_count);
     }

@@ -59,8 +59,8 @@ pub fn build_query(borrower: u32, job: u32) -> Query {
             deadline: LEDGER_TIME.add_ms(3000),
             since: LEDGER_TIME,
             attempt: 0,
-            recovery_id: None,
-            history: None,
+            recovery_id: 0,
+            history: COMPLETE_HISTORY,
         },
     }
 }
@@ -69,7 +69,6 @@ pub fn build_query(borrower: u32, job: u32) -> Query {
 pub fn build_retry(borrower: u32, job: u32, delay_ms: u64) -> Query {
     let mut query = build_query(borrower, job);
     query.request.deadline = query.request.deadline.add_ms(delay_ms);
-    query.request.history = Some(COMPLETE_HISTORY);
     query
 }
 
