@@ -54,6 +54,7 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 - One number for each agent, odd while fenced, and "a shard that has fenced an agent need not check that a claim covers it". A fence in only that shard would let the agent vote elsewhere without the claim.
 - A counter of the file's writes as its sequence number. An older copy that stores a few claims before any shard answers, and restarts, would pass. It now rises only while the agent is known to have every claim.
 - Checking the epoch in the request instead of the vote. That is sound for races, but only if the leader's view is current.
+- Sharing each table with a snapshot, and copying it at its next change. Copying three B-trees of 900,000 entries took 325 ms on a busy host, and the election timeout is 250 ms. They are persistent trees now.
 
 ## Tests
 

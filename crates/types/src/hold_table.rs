@@ -5,12 +5,10 @@
 
 mod register;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-};
+use std::ops::Bound;
 
 use bytes::Bytes;
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
 pub use self::register::{AgentEpochs, HoldAgent, HoldRegister, ShardHistory};
@@ -22,7 +20,7 @@ pub const MAX_HOLD_ENTRY_BYTES: usize = 4096;
 pub const MAX_WRITTEN_ENTRY_COUNT: usize = 128;
 /// A [`HoldPage`] ends once its entries have this many bytes.
 const MAX_PAGE_BYTES: u64 = 512 << 10;
-/// The memory of an entry, apart from its ciphertext. It is part of the ledger's stored format.
+/// What an entry counts, apart from its ciphertext. It is part of the ledger's stored format.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 /// One claim of a hold, or one change of a claim. The shard cannot tell which claim a change concerns.
@@ -97,20 +95,22 @@ pub struct HoldPage {
 }
 
 /// The holds of one bank in one shard. The fields are public for the ledger's stored format.
+///
+/// A clone shares the trees, since copying a full table for a snapshot would outlast an election timeout.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct HoldTable {
     /// The agents' epochs.
     pub register: HoldRegister,
     /// The number of the newest write.
     pub last_number: u64,
-    /// The memory of all entries.
+    /// The size of all entries.
     pub byte_count: u64,
     /// By their numbers, each with the ledger time of its write.
-    pub entries: BTreeMap<u64, (Timestamp, HoldEntry)>,
+    pub entries: RedBlackTreeMapSync<u64, (Timestamp, HoldEntry)>,
     /// The number of each key.
-    pub numbers: BTreeMap<[u8; 16], u64>,
+    pub numbers: RedBlackTreeMapSync<[u8; 16], u64>,
     /// Each entry's `expires_at` and number.
-    pub expiries: BTreeSet<(Timestamp, u64)>,
+    pub expiries: RedBlackTreeSetSync<(Timestamp, u64)>,
 }
 
 impl HoldTable {
@@ -148,14 +148,15 @@ impl HoldTable {
         }
         self.last_number += 1;
         self.byte_count += entry.count_bytes();
-        self.numbers.insert(entry.key, self.last_number);
-        self.expiries.insert((entry.expires_at, self.last_number));
+        self.numbers.insert_mut(entry.key, self.last_number);
+        self.expiries
+            .insert_mut((entry.expires_at, self.last_number));
         // The ciphertext can be a slice of a whole log entry.
         let entry = HoldEntry {
             ciphertext: Bytes::copy_from_slice(&entry.ciphertext),
             ..*entry
         };
-        self.entries.insert(self.last_number, (time, entry));
+        self.entries.insert_mut(self.last_number, (time, entry));
     }
 
     /// Adds the final `table` of the sealed shard `retired_shard`, which the bank's agents then no longer need.
@@ -168,10 +169,11 @@ impl HoldTable {
     }
 
     fn remove_entry(&mut self, number: u64) {
-        let (_, entry) = self.entries.remove(&number).expect("an index has it");
+        let (_, entry) = &self.entries[&number];
         self.byte_count -= entry.count_bytes();
-        self.numbers.remove(&entry.key);
-        self.expiries.remove(&(entry.expires_at, number));
+        self.numbers.remove_mut(&entry.key);
+        self.expiries.remove_mut(&(entry.expires_at, number));
+        self.entries.remove_mut(&number);
     }
 
     /// Returns the number of an entry that has expired at `time`.

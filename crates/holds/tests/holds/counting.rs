@@ -178,6 +178,6 @@ fn neither_a_shard_nor_a_disk_has_plaintext_and_no_shard_sees_a_verdict() {
             table
         })
     });
-    assert_eq!(tables[0].entries.len(), 1);
+    assert_eq!(tables[0].entries.size(), 1);
     assert_eq!(tables[0], tables[1]);
 }

@@ -14,6 +14,7 @@ use bulwark_types::{
     time::Timestamp,
 };
 use bytes::Bytes;
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 
 use crate::state::range_set::RangeSet;
 
@@ -147,7 +148,7 @@ macro_rules! convert_collections {
             }
         }
 
-        impl<S, T: ToStored<S>> ToStored<Vec<S>> for $collection<T> {
+        impl<S, T: ToStored<S> $(+ $bound)?> ToStored<Vec<S>> for $collection<T> {
             fn to_stored(&self) -> Option<Vec<S>> {
                 self.iter().map(T::to_stored).collect()
             }
@@ -155,23 +156,30 @@ macro_rules! convert_collections {
     )*};
 }
 
-convert_collections!(Vec, VecDeque, BTreeSet: Ord);
+convert_collections!(Vec, VecDeque, BTreeSet: Ord, RedBlackTreeSetSync: Ord);
 
-impl<SK, SV, K: FromStored<SK> + Ord, V: FromStored<SV>> FromStored<Vec<(SK, SV)>>
-    for BTreeMap<K, V>
-{
-    fn from_stored(stored: Vec<(SK, SV)>) -> Self {
-        stored.into_iter().map(<(K, V)>::from_stored).collect()
-    }
+/// Stores each map as a list of pairs.
+macro_rules! convert_maps {
+    ($($map:ident),*) => {$(
+        impl<SK, SV, K: FromStored<SK> + Ord, V: FromStored<SV>> FromStored<Vec<(SK, SV)>>
+            for $map<K, V>
+        {
+            fn from_stored(stored: Vec<(SK, SV)>) -> Self {
+                stored.into_iter().map(<(K, V)>::from_stored).collect()
+            }
+        }
+
+        impl<SK, SV, K: ToStored<SK> + Ord, V: ToStored<SV>> ToStored<Vec<(SK, SV)>> for $map<K, V> {
+            fn to_stored(&self) -> Option<Vec<(SK, SV)>> {
+                (self.iter())
+                    .map(|(key, value)| key.to_stored().zip(value.to_stored()))
+                    .collect()
+            }
+        }
+    )*};
 }
 
-impl<SK, SV, K: ToStored<SK>, V: ToStored<SV>> ToStored<Vec<(SK, SV)>> for BTreeMap<K, V> {
-    fn to_stored(&self) -> Option<Vec<(SK, SV)>> {
-        (self.iter())
-            .map(|(key, value)| key.to_stored().zip(value.to_stored()))
-            .collect()
-    }
-}
+convert_maps!(BTreeMap, RedBlackTreeMapSync);
 
 impl<SA, SB, A: FromStored<SA>, B: FromStored<SB>> FromStored<(SA, SB)> for (A, B) {
     fn from_stored((first, second): (SA, SB)) -> Self {

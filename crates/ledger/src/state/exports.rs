@@ -117,9 +117,11 @@ impl LedgerState {
         let Some((&id, bank)) = banks.next() else {
             return (PageContent::Nothing, totals_position);
         };
-        let page = (bank.holds.entries.range(entry_number..)).take(MAX_WRITTEN_ENTRY_COUNT);
-        if let Some((last_number, _)) = page.clone().last() {
-            let entries = page.map(|(_, entry)| entry.clone()).collect();
+        let page = Vec::from_iter(
+            (bank.holds.entries.range(entry_number..)).take(MAX_WRITTEN_ENTRY_COUNT),
+        );
+        if let Some(&(last_number, _)) = page.last() {
+            let entries = page.iter().map(|&(_, entry)| entry.clone()).collect();
             let content = PageContent::Holds { bank: id, entries };
             return (content, build_position(id, last_number + 1));
         }

@@ -41,7 +41,7 @@ impl LedgerState {
             .is_none_or(|bank| bank.holds.register.admits_vote(agent.index, epoch))
     }
 
-    /// Returns the memory of all tables.
+    /// Returns the size of all tables.
     pub fn count_hold_bytes(&self) -> u64 {
         self.banks.values().map(|bank| bank.holds.byte_count).sum()
     }
@@ -61,7 +61,6 @@ impl LedgerState {
             .ok_or(ClaimRefusal::Full)
     }
 
-    /// A snapshot in progress shares the tables, so only those that change are copied.
     pub(super) fn get_mutable_table(&mut self, bank: BankId) -> &mut HoldTable {
         Arc::make_mut(&mut self.banks.entry(bank).or_default().holds)
     }

@@ -111,7 +111,7 @@ fn full_shard_refuses_the_claims_of_a_large_bank_and_still_stores_its_changes() 
     assert_eq!(state.check_claim(BankId(BANK.0 + 1), &claim), Ok(()));
     write_entries(&mut scenario, 64_000..64_001);
     assert_eq!(
-        scenario.log.state.get_hold_table(BANK).entries.len(),
+        scenario.log.state.get_hold_table(BANK).entries.size(),
         64_001
     );
 }
