@@ -22,6 +22,10 @@ The first design had agents drop the shard when their record shows its removal. 
 and the other would then fence it through the heir alone. So the heir's register itself names the retired shard, from the entry that merges the rows: no agent can lower a merged row without reading that. The
 agent then drops all of its grants, since a fence that lacked only the retired shard would otherwise become complete. The journal's model has this step.
 
+## What the first version got wrong
+
+A heir that lacked a removed shard gave up its jobs as soon as it had the record. So the authority's signature alone could lose data, which no other change can. It now waits for three installations, and goes on importing meanwhile.
+
 ## What is not transferred
 
 The shard's records of books are dropped, since a switch has needed every shard. Its counters in `/v1/cluster` are dropped too. Agents go on asking the heir about keys of the former slots, even after retention has removed

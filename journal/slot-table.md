@@ -48,3 +48,4 @@ answered. If the earlier job preceded that log entry, the answer had it. If it f
 - A key that is known to be newer than a revision needs no owner from before it: pass that revision to `route_key`.
 - One rule assumes that slots do not return. A shard tells a contributor at once that a contribution to a moved key is unused, so that the repeated collection has its unit of budget.
   If the slot returned before that contribution's deadline, at most 62 s later, a dishonest submitter could still use it. So `authority rebalance` moves slots only to shards that have never had any.
+  `retire-shard` does return slots. That is safe with batches, whose inputs are sealed for one batch of one shard and cannot be submitted again.

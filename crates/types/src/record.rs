@@ -247,7 +247,7 @@ impl ClusterRecord {
             "the retirement of shard",
             &previous.retirements,
             &self.retirements,
-            |old, new| new.heir == old.heir && new.is_removed >= old.is_removed,
+            |old, new| new.heir == old.heir && (old.removed_in.is_none() || new == old),
         )?;
         check_entries("policy", &previous.policies, &self.policies, |old, new| {
             new.version >= old.version

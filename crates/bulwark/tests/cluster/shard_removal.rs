@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bulwark_deploy::{ClusterOptions, LocalCluster};
+use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
 use bulwark_messages::document::{ClusterStatus, JobDocument};
 use bulwark_types::ids::{NodeId, ReplicaId, ShardId};
 use serde_json::{Value, json};
@@ -267,4 +267,50 @@ async fn heir_that_lacks_a_removed_shard_reports_its_jobs_as_lost() {
         &["cannot be used again"],
     )
     .await;
+}
+
+#[tokio::test]
+async fn premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operators() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 3,
+        shard_count: Some(3),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, topology) = (connect_desk(&cluster), cluster.get_topology());
+    let jobs = run_checks(&desk, "key").await;
+    let fetch_account = async || {
+        let response = desk.build_read("/v1/account").send().await.unwrap();
+        response.json::<Value>().await.unwrap()
+    };
+    let force_removal = async |shard: u16| {
+        let processes = list_processes(&cluster, shard);
+        for &node in &processes {
+            cluster.pause_process(node).unwrap();
+        }
+        run_authority(&cluster, &format!("retire-shard {shard} --force")).await;
+        run_authority(&cluster, &format!("remove-shard {shard} --force")).await;
+        install_selectively(&cluster, |&node| node == parse_node("bank:bank-00")).await;
+        let cause = format!("has not imported the removed shard {shard}");
+        let is_refused = async || fetch_account().await.to_string().contains(&cause);
+        wait_until("the heir refuses to serve", is_refused).await;
+        processes
+    };
+    let wait_for_count = async |count: usize| {
+        let has_count = async || fetch_account().await["charged_count"] == count;
+        wait_until("the heir serves", has_count).await
+    };
+
+    for node in force_removal(2).await {
+        cluster.signal_process(node, Signal::CONT).unwrap();
+    }
+    wait_for_count(jobs.len()).await;
+    assert!(fetch_account().await["recovery_id"].is_null());
+
+    force_removal(1).await;
+    install_selectively(&cluster, |_| true).await;
+    let is_kept = |job: &&JobDocument| topology.get_job_shard(job.job_id) != ShardId(1);
+    wait_for_count(jobs.iter().filter(is_kept).count()).await;
+    assert!(fetch_account().await["recovery_id"].is_string());
 }

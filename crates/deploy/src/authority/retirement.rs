@@ -56,8 +56,8 @@ impl Authority {
             let heir = (successors.iter().copied().find(is_selected)).ok_or_else(|| {
                 DeployError::Invalid("the heir must be another shard that has slots".into())
             })?;
-            let is_removed = false;
-            (record.retirements).insert(shard, Retirement { heir, is_removed });
+            let removed_in = None;
+            (record.retirements).insert(shard, Retirement { heir, removed_in });
             if record.slots.list_owners().contains(&shard) {
                 let mut weights = compute_weights(topology, record);
                 weights.retain(|other, _| successors.contains(other));
@@ -72,8 +72,8 @@ impl Authority {
     /// Publishes a revision without the processes of the retired `shard`, for which its heir then answers.
     pub fn remove_shard(&self, shard: ShardId) -> Result<(), DeployError> {
         self.publish_revision(|topology, record| {
-            let (heir, is_removed) = (find_heir(record, shard)?, true);
-            (record.retirements).insert(shard, Retirement { heir, is_removed });
+            let (heir, removed_in) = (find_heir(record, shard)?, Some(record.revision));
+            (record.retirements).insert(shard, Retirement { heir, removed_in });
             let groups = (topology.groups).extract_if(.., |_, entry| entry.shard == shard);
             let groups = groups.map(|(group, _)| group).collect();
             topology.removed_shards.insert(shard, groups);

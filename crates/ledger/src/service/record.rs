@@ -32,7 +32,7 @@ fn select_approved_revision(revisions: &InstalledRevisions, replica_count: u8) -
 }
 
 impl Ledger {
-    fn get_logged_record(&self) -> Option<Arc<LoggedRecord>> {
+    pub(super) fn get_logged_record(&self) -> Option<Arc<LoggedRecord>> {
         self.shared.core.lock().state.record.clone()
     }
 

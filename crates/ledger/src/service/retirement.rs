@@ -30,23 +30,22 @@ impl Ledger {
         let mut records = self.records.subscribe();
         loop {
             self.wait_for_leadership().await;
-            let retirement = records.borrow_and_update().find_open_retirement();
-            match retirement.filter(|&(_, heir)| heir == self.shard) {
-                Some((source, _)) => self.import_shard(network, source).await,
+            let record = records.borrow_and_update().clone();
+            let source = (record.retirements.iter()).find(|&(&source, retirement)| {
+                retirement.heir == self.shard && self.find_import(source).is_none()
+            });
+            match source {
+                Some((&source, _)) => self.import_shard(network, source).await,
                 None => drop(records.changed().await),
             }
         }
     }
 
-    /// Returns once this replica no longer leads, or `source` is removed.
+    /// Returns once this replica no longer leads, or the import is complete or abandoned.
     async fn import_shard(&self, network: &Network, source: ShardId) {
         let client = LedgerClient::new(network.clone(), source);
-        while self.require_leadership().is_ok() && !self.records.get_record().is_removed(source) {
-            let cursor = self.shared.core.lock().state.get_import_cursor(source);
-            let Some(cursor) = cursor else {
-                sleep(RETRY_INTERVAL).await;
-                continue;
-            };
+        let get_cursor = || self.shared.core.lock().state.get_import_cursor(source);
+        while let Some(cursor) = get_cursor().filter(|_| self.require_leadership().is_ok()) {
             match self.import_page(&client, source, cursor).await {
                 Ok(()) if matches!(cursor.position, ExportPosition::Entries(_)) => {
                     sleep(PAGE_INTERVAL).await
@@ -94,7 +93,8 @@ impl Ledger {
         self.commit_min_version().await?;
         let (record, shards) = (self.commit_record().await?, (self.shard, caller));
         require!(
-            record.find_open_retirement() == Some(shards),
+            (record.retirements.get(&self.shard))
+                .is_some_and(|retirement| retirement.heir == caller),
             "shard {caller} is not the heir of shard {} in revision {}",
             self.shard,
             record.revision
@@ -134,18 +134,27 @@ impl Ledger {
     }
 
     /// Gives up each removed shard that this one holds under `record` and has not imported: the removal was
-    /// forced, or a restore has lost the import.
+    /// forced, or a restore has lost the import. That loses data, so it fails until the operators have approved it.
     pub(super) async fn abandon_missing_imports(
         &self,
         record: &ClusterRecord,
     ) -> Result<(), RequestError> {
         let heir = self.shard;
         for origin in record.list_removed_shards() {
-            if record.find_holder(origin) == heir && self.find_import(origin).is_none() {
-                self.propose_command(Command::AbandonImport { origin, heir })
-                    .await?;
-                tracing::error!(%origin, "this shard has no complete copy of a removed one, whose jobs are lost");
+            if record.find_holder(origin) != heir || self.find_import(origin).is_some() {
+                continue;
             }
+            // The last removal can have passed on an earlier one.
+            let revisions = (record.retirements.values()).filter_map(|other| other.removed_in);
+            let revision = revisions.max().unwrap_or_default();
+            require!(
+                (self.get_logged_record())
+                    .is_some_and(|logged| logged.approved_revision >= revision),
+                "shard {heir} has not imported the removed shard {origin}; keep that running until it has, or give up its jobs by installing revision {revision} at three replicas of shard {heir}"
+            );
+            self.propose_command(Command::AbandonImport { origin, heir })
+                .await?;
+            tracing::error!(%origin, "this shard has no complete copy of a removed one, whose jobs are lost");
         }
         Ok(())
     }

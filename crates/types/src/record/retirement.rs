@@ -15,14 +15,14 @@ use crate::ids::ShardId;
 pub struct Retirement {
     /// The shard that answers for it after its removal.
     pub heir: ShardId,
-    /// Whether the topology no longer has the shard.
-    pub is_removed: bool,
+    /// The first revision whose topology lacks the shard.
+    pub removed_in: Option<u64>,
 }
 
 impl ClusterRecord {
     /// Returns whether `shard` has been removed.
     pub fn is_removed(&self, shard: ShardId) -> bool {
-        (self.retirements.get(&shard)).is_some_and(|retirement| retirement.is_removed)
+        (self.retirements.get(&shard)).is_some_and(|retirement| retirement.removed_in.is_some())
     }
 
     /// Iterates over the removed shards.
@@ -49,7 +49,7 @@ impl ClusterRecord {
     /// Returns the shard that is retired and not yet removed, and its heir. There is at most one.
     pub fn find_open_retirement(&self) -> Option<(ShardId, ShardId)> {
         (self.retirements.iter())
-            .find(|(_, retirement)| !retirement.is_removed)
+            .find(|(_, retirement)| retirement.removed_in.is_none())
             .map(|(&shard, retirement)| (shard, retirement.heir))
     }
 }
