@@ -3,6 +3,8 @@
 **Problem.** The workers bound the capacity. In a saturated cluster, the arithmetic of generation and the clearing of its memory were about 38% of their profile. A batch is 2 MB at each seat, in 177
 allocations, and each level made several passes over it, so every pass missed the core's 1 MB cache.
 
+This entry is about a Zen 5. The machine on which we measure capacity turned out to have [no AVX-512](workers-without-avx512.md), and to be bound by arithmetic.
+
 **Method.** The profile `simulation`, on a host whose 32 virtual cores were all busy (load 40 to 150), without hardware counters. Variants ran at the same time on the same cores, three times.
 
 ## What each change gains

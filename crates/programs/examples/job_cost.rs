@@ -1,6 +1,6 @@
 //! Measures the arithmetic and the traffic of one loan check, with all five parties in one thread.
 //!
-//! Usage: `job_cost [BATCH_BLOCK_COUNT] [SCENARIO_COUNT]`
+//! Usage: `job_cost [--avx2] [BATCH_BLOCK_COUNT] [SCENARIO_COUNT]`. `--avx2` disables the AVX-512 kernels.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bulwark_mpc::Outcome;
 use bulwark_mpc::field::{Fp, count_encoded_bytes};
 use bulwark_mpc::preprocessing::{BlockBatch, DEFAULT_BATCH_BLOCK_COUNT};
-use bulwark_mpc::testing::{LocalCommittee, finish_evaluation, start_evaluators};
+use bulwark_mpc::testing::{LocalCommittee, disable_avx512, finish_evaluation, start_evaluators};
 use bulwark_programs::loan;
 use bulwark_programs::testing::share_loan_inputs;
 
@@ -19,9 +19,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const JOB_COUNT: usize = 1000;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let mut arguments = std::env::args()
-        .skip(1)
-        .map(|argument| argument.parse::<usize>());
+    let mut arguments = std::env::args().skip(1).peekable();
+    if arguments.next_if_eq("--avx2").is_some() {
+        disable_avx512();
+    }
+    let mut arguments = arguments.map(|argument| argument.parse::<usize>());
     let batch_block_count = arguments
         .next()
         .transpose()?

@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 
 use fearless_simd::{Avx512, SimdBase, SimdFrom, SimdInto, kernel, u64x8};
 
-use super::{Fp, P};
+use super::{Constant, Fp, P};
 
 pub(crate) type Vector = u64x8<Avx512>;
 pub(crate) const LANE_COUNT: usize = 8;
@@ -77,33 +77,16 @@ pub(crate) fn sum_vector_products<const N: usize>(pairs: [(Vector, Vector); N]) 
     high + high + shift_vector(middle, 31) + low
 }
 
-/// A factor whose limbs are precomputed, so that its operand needs no reduction.
-#[derive(Clone, Copy)]
-pub(crate) struct Constant {
-    /// The low 30 and the high 31 bits of the factor, and of the factor times `2^32`.
-    limbs: [[Vector; 2]; 2],
-}
-
 impl Constant {
-    #[inline(always)]
-    pub fn new(token: Avx512, factor: Fp) -> Self {
-        let split = |value: u64| {
-            [
-                u64x8::splat(token, value & 0x3fff_ffff),
-                u64x8::splat(token, value >> 30),
-            ]
-        };
-        Self {
-            limbs: [split(factor.0), split(factor.shift_left(32).0)],
-        }
-    }
-
-    /// Returns the product with any `words`, below `2^63 + 2^61 + 2^33`.
+    /// [`Self::multiply_word`] of each of `words`.
     #[inline(always)]
     pub fn multiply_vector(self, words: Vector) -> Vector {
-        let (token, [first, second], high_words) = (words.simd, self.limbs, words >> 32);
-        let low = multiply_32(token, words, first[0]) + multiply_32(token, high_words, second[0]);
-        let high = multiply_32(token, words, first[1]) + multiply_32(token, high_words, second[1]);
+        let (token, [first, second]) = (words.simd, self.limbs);
+        let splat = |limb: u32| u64x8::splat(token, limb.into());
+        let low = multiply_32(token, words, splat(first[0]))
+            + multiply_32(token, words >> 32, splat(second[0]));
+        let high = multiply_32(token, words, splat(first[1]))
+            + multiply_32(token, words >> 32, splat(second[1]));
         low + shift_vector(high, 30)
     }
 }

@@ -3,8 +3,10 @@
 //! A group is 22 rows of 8 elements. Its last row is not sent: the three spare bits of each word of
 //! the other 21 rows carry it. Elements after the last whole group take one word each.
 
+use fearless_simd::{Simd, SimdBase, dispatch, u64x8};
+
 use crate::field::{ELEMENT_BIT_COUNT, Fp, Word};
-use crate::simd::vectorize;
+use crate::simd::{get_level, vectorize};
 
 const LANE_COUNT: usize = 8;
 const SPARE_BIT_COUNT: usize = 3;
@@ -52,36 +54,50 @@ pub(super) fn pack_elements(elements: &[Fp], words: &mut [Word]) {
     );
 }
 
-/// Reverses [`pack_elements`]. Any words are valid: the 61-bit value `p` is read as zero.
-pub(super) fn unpack_elements(words: &[Word], elements: &mut [Fp]) {
-    let (groups, remainder) = elements.as_chunks_mut::<GROUP_LENGTH>();
-    let (packed_groups, packed_remainder) = words.split_at(groups.len() * GROUP_WORD_COUNT);
-    vectorize(
-        #[inline(always)]
-        || {
-            for (group, packed) in groups
-                .iter_mut()
-                .zip(packed_groups.as_chunks::<GROUP_WORD_COUNT>().0)
-            {
-                let mut carried = [0; LANE_COUNT];
-                for words in packed.as_chunks::<LANE_COUNT>().0.iter().rev() {
-                    for lane in 0..LANE_COUNT {
-                        carried[lane] = carried[lane] << SPARE_BIT_COUNT
-                            | u64::from_le_bytes(words[lane]) >> ELEMENT_BIT_COUNT;
-                    }
-                }
-                for (element, word) in group.iter_mut().zip(packed) {
-                    *element = Fp::from_random_bytes(*word);
-                }
-                for (element, value) in group[GROUP_WORD_COUNT..].iter_mut().zip(carried) {
-                    *element = Fp::from_random_bytes(value.to_le_bytes());
-                }
-            }
-            for (element, word) in remainder.iter_mut().zip(packed_remainder) {
-                *element = Fp::from_random_bytes(*word);
-            }
-        },
-    );
+/// Reverses [`pack_elements`] for `N` columns, and writes the sum of their elements, which is not reduced.
+/// Any words are valid, and the 61-bit value `p` stands for zero.
+pub(super) fn add_packed_columns<const N: usize>(columns: [&[Word]; N], sums: &mut [u64]) {
+    const { assert!(N <= 4) };
+    let (groups, remainder) = sums.as_chunks_mut::<GROUP_LENGTH>();
+    let word_count = groups.len() * GROUP_WORD_COUNT;
+    for (index, group) in groups.iter_mut().enumerate() {
+        let packed = columns.map(|words| &words.as_chunks().0[index]);
+        dispatch!(get_level(), simd => add_packed_groups(simd, packed, group));
+    }
+    for (offset, sum) in (word_count..).zip(remainder) {
+        *sum = (columns.iter()).fold(0, |sum, words| {
+            sum + (u64::from_le_bytes(words[offset]) & Fp::MODULUS)
+        });
+    }
+}
+
+#[inline(always)]
+fn add_packed_groups<S: Simd, const N: usize>(
+    simd: S,
+    groups: [&[Word; GROUP_WORD_COUNT]; N],
+    sums: &mut [u64; GROUP_LENGTH],
+) {
+    let rows = sums.as_chunks_mut::<LANE_COUNT>().0;
+    // The last row is linear in the spare bits, so their sums give its sum.
+    let mut carried = u64x8::splat(simd, 0);
+    for row in (0..CARRIER_ROW_COUNT).rev() {
+        // An element ends with the first spare bit of the last carrier row.
+        let used_bits = if row == CARRIER_ROW_COUNT - 1 {
+            u64::MAX >> 2
+        } else {
+            u64::MAX
+        };
+        let mut sum = u64x8::splat(simd, 0);
+        carried <<= SPARE_BIT_COUNT as u32;
+        for group in groups {
+            let words = &group.as_chunks::<LANE_COUNT>().0[row];
+            let words = u64x8::from_fn(simd, |lane| u64::from_le_bytes(words[lane])) & used_bits;
+            sum += words & Fp::MODULUS;
+            carried += words >> ELEMENT_BIT_COUNT as u32;
+        }
+        rows[row] = sum.into();
+    }
+    rows[CARRIER_ROW_COUNT] = carried.into();
 }
 
 #[cfg(test)]
@@ -103,13 +119,22 @@ mod tests {
                     }
                 })
                 .collect();
-            let (mut words, mut unpacked) =
-                (vec![[0xff; 8]; count_words(length)], vec![Fp::ONE; length]);
-            unpack_elements(&words, &mut unpacked);
-            assert_eq!(unpacked, vec![Fp::ZERO; length]);
+            let (mut words, mut sums) = (vec![[0xff; 8]; count_words(length)], vec![1; length]);
+            add_packed_columns([&words; 4].map(|words| &words[..]), &mut sums);
+            assert_eq!(sums, vec![4 * Fp::MODULUS; length]);
             pack_elements(&elements, &mut words);
-            unpack_elements(&words, &mut unpacked);
-            assert_eq!(unpacked, elements);
+            add_packed_columns([&words], &mut sums);
+            assert!(
+                sums.iter()
+                    .copied()
+                    .eq(elements.iter().map(|element| element.value()))
+            );
+            add_packed_columns([&words; 4].map(|words| &words[..]), &mut sums);
+            assert!(
+                sums.iter()
+                    .copied()
+                    .eq(elements.iter().map(|element| 4 * element.value()))
+            );
         }
     }
 }

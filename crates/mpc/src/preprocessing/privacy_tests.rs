@@ -107,7 +107,7 @@ impl Case {
         });
         seats[self.king].open_product(
             get_operands(self.king),
-            contributions.each_ref().map(|words| &words[..]),
+            &[contributions.iter().map(|[message]| message.value()).sum()],
             &mut shares[self.king],
         );
         if !self.is_opening {

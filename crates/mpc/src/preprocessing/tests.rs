@@ -198,6 +198,7 @@ fn record_batches(points: [u64; 5], reuses_memory: bool) -> (Vec<bytes::Bytes>, 
 fn every_instruction_set_and_reused_memory_give_the_same_messages_and_shares() {
     for points in [
         [1, 2, 3, 4, 5],
+        [1, 2, 3, 8190, 5],
         [1, 65_541, 3, 4, 6],
         [1, 2, (1 << 20) - 1, 4, 5],
         [1 << 50, 2, 3, 4, 5],

@@ -2,8 +2,6 @@
 //!
 //! Invariant: each column is written before it is read, so a batch can reuse the memory of an earlier one.
 
-use std::ops::Add;
-
 use bytes::Bytes;
 
 use super::batch::TILE_LENGTH;
@@ -11,10 +9,10 @@ use super::gates::Seat;
 use super::keys::{Label, SharedRandomness};
 use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, MASK, PARITY};
 use super::message::{MessageBuilder, count_message_columns, select_columns};
-use super::packing::unpack_elements;
+use super::packing::add_packed_columns;
 use super::ring::RING_LENGTH;
 use super::{GeneratorError, LEVEL_COUNT, MAX_BATCH_BLOCK_COUNT};
-use crate::field::{Fp, raise_to_mersenne_power};
+use crate::field::{Fp, raise_to_mersenne_power, sum_products};
 use crate::secret_buffer::SecretBuffer;
 use crate::simd::{prefetch_slice, update_each, vectorize};
 
@@ -33,11 +31,17 @@ pub(super) struct Replies {
 }
 
 /// The unpacked columns of one gate's messages.
-pub(super) struct Scratch([SecretBuffer<Fp>; RING_LENGTH + 1]);
+pub(super) struct Scratch {
+    sent: [SecretBuffer<Fp>; 2],
+    received: SecretBuffer<u64>,
+}
 
 impl Scratch {
     pub fn new() -> Self {
-        Self(std::array::from_fn(|_| SecretBuffer::new(TILE_LENGTH)))
+        Self {
+            sent: [(); 2].map(|()| SecretBuffer::new(TILE_LENGTH)),
+            received: SecretBuffer::new(TILE_LENGTH),
+        }
     }
 }
 
@@ -102,7 +106,8 @@ pub(super) struct Tile<'a, R> {
     index: usize,
     columns: Columns<'a>,
     seat: &'a mut Seat<R>,
-    scratch: [&'a mut [Fp]; RING_LENGTH + 1],
+    scratch: [&'a mut [Fp]; 2],
+    received: &'a mut [u64],
 }
 
 impl<'a, R: SharedRandomness> Tile<'a, R> {
@@ -119,7 +124,8 @@ impl<'a, R: SharedRandomness> Tile<'a, R> {
             index,
             columns: Columns { elements, length },
             seat,
-            scratch: scratch.0.each_mut().map(|buffer| &mut buffer[..length]),
+            scratch: scratch.sent.each_mut().map(|buffer| &mut buffer[..length]),
+            received: &mut scratch.received[..length],
         }
     }
 
@@ -179,20 +185,20 @@ impl<'a, R: SharedRandomness> Tile<'a, R> {
         for ((index, gate), words) in gates.openings.iter().enumerate().zip(&mut packed_columns) {
             self.columns
                 .prefetch_columns(&gates.openings, index, |gate| [gate.target]);
-            unpack_elements(words, self.scratch[0]);
+            add_packed_columns([words], self.received);
             update_each(
                 self.columns.get_column_mut(gate.target),
-                self.scratch[0],
-                Fp::multiply_limbs,
+                self.received,
+                |share, scale| Fp::new(sum_products([(share.value(), scale)])),
             );
         }
         for ((index, gate), words) in gates.products.iter().enumerate().zip(packed_columns) {
             self.columns.prefetch_gate(&gates.products, index);
-            unpack_elements(words, self.scratch[0]);
+            add_packed_columns([words], self.received);
             update_each(
                 self.columns.get_column_mut(gate.target),
-                self.scratch[0],
-                Fp::add,
+                self.received,
+                |share, dealt| Fp::reduce_once(share.value().wrapping_add(dealt)),
             );
         }
         self.finish_level(level);
@@ -217,29 +223,24 @@ impl<'a, R: SharedRandomness> Tile<'a, R> {
         });
         for (index, gate) in gates.openings.iter().chain(&gates.products).enumerate() {
             let label = self.get_label(Some(level), gate.target);
-            let [contributions @ .., values] = &mut self.scratch;
-            for (packed_columns, contribution) in packed_columns.iter_mut().zip(&mut *contributions)
-            {
-                unpack_elements(
-                    packed_columns.next().expect("each gate has a column"),
-                    contribution,
-                );
-            }
-            let unpacked = contributions.each_ref().map(|column| &**column);
+            let columns = (packed_columns.each_mut())
+                .map(|columns| columns.next().expect("each gate has a column"));
+            add_packed_columns(columns, self.received);
             if let Some(product_index) = index.checked_sub(gates.openings.len()) {
                 self.columns.prefetch_gate(&gates.products, product_index);
                 let (operands, shares) = self
                     .columns
                     .split_columns([gate.left, gate.right], gate.target);
-                self.seat.open_product(operands, unpacked, shares);
-                let [first, second, ..] = contributions;
+                self.seat.open_product(operands, self.received, shares);
+                let [first, second] = &mut self.scratch;
                 self.seat.reshare(label, shares, [first, second]);
-                for (reply, dealt) in replies.dealt.iter_mut().zip(&*contributions) {
+                for (reply, dealt) in replies.dealt.iter_mut().zip(&self.scratch) {
                     reply.push_column(dealt);
                 }
             } else {
+                let values = &mut *self.scratch[0];
                 self.seat
-                    .open_product(self.columns.get_operands(gate), unpacked, values);
+                    .open_product(self.columns.get_operands(gate), self.received, values);
                 if values
                     .iter()
                     .fold(false, |has_zero, &value| has_zero | (value == Fp::ZERO))

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use fearless_simd::kernel;
+use fearless_simd::{Simd, kernel};
 
 use super::Seed;
 use crate::field::Fp;
@@ -19,7 +19,11 @@ kernel!(
         sums: &mut [Fp],
     ) {
         let mut round_keys = [RoundKeys::default(); N];
-        expand_keys(token, seeds, &mut round_keys);
+        expand_keys(
+            token.level().as_avx2().expect("AVX-512 includes AVX2"),
+            seeds,
+            &mut round_keys,
+        );
         let factors: [_; N] = array::from_fn(|index| {
             SmallFactor::new(Fp::from_signed(weights[index].into())).expect("an i32 is small")
         });

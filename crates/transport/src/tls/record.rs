@@ -15,10 +15,6 @@ use std::{
     },
 };
 
-use aws_lc_rs::{
-    aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
-    error::Unspecified,
-};
 use parking_lot::Mutex;
 use rustls::{
     AlertDescription, ConnectionTrafficSecrets, ContentType, ExtractedSecrets, HandshakeType,
@@ -27,6 +23,8 @@ use rustls::{
     kernel::KernelConnection,
     server::ServerConnectionData,
 };
+
+use super::cipher::{Cipher, CipherError};
 
 const HEADER_LENGTH: usize = 5;
 const TAG_LENGTH: usize = 16;
@@ -55,8 +53,8 @@ pub(super) enum RecordError {
     Cipher,
 }
 
-impl From<Unspecified> for RecordError {
-    fn from(_: Unspecified) -> Self {
+impl From<CipherError> for RecordError {
+    fn from(_: CipherError) -> Self {
         Self::Cipher
     }
 }
@@ -103,7 +101,7 @@ struct Shared {
 
 /// The current key of one direction.
 struct TrafficKey {
-    key: LessSafeKey,
+    key: Cipher,
     iv: Iv,
     sequence: u64,
 }
@@ -113,14 +111,14 @@ impl TrafficKey {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(RecordError::Cipher);
         };
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref())?);
+        let key = Cipher::new(key.as_ref())?;
         Ok(Self { key, iv, sequence })
     }
 
-    fn take_nonce(&mut self) -> Result<Nonce, RecordError> {
+    fn take_nonce(&mut self) -> Result<[u8; 12], RecordError> {
         let nonce = cipher::Nonce::new(&self.iv, self.sequence);
         self.sequence = self.sequence.checked_add(1).ok_or(RecordError::Cipher)?;
-        Ok(Nonce::assume_unique_for_key(nonce.0))
+        Ok(nonce.0)
     }
 }
 
@@ -209,24 +207,14 @@ impl Sealer {
         assert!(length <= MAX_CONTENT_LENGTH);
         let [high, low] = ((length + RECORD_OVERHEAD - HEADER_LENGTH) as u16).to_be_bytes();
         let header = [ContentType::ApplicationData.into(), 3, 3, high, low];
-        let (nonce, aad) = (self.key.take_nonce()?, Aad::from(header));
-        let (key, suffix) = (&self.key.key, [content_type.into()]);
+        let (nonce, mut missing_length) = (self.key.take_nonce()?, length);
+        let parts = data.iter().map_while(|slice| {
+            let part = (missing_length > 0).then(|| &slice[..slice.len().min(missing_length)])?;
+            missing_length -= part.len();
+            Some(part)
+        });
         output.extend_from_slice(&header);
-        if let Some(content) = data.first().and_then(|slice| slice.get(..length)) {
-            key.seal_out_of_place_append(nonce, aad, content, &suffix, output)?;
-        } else {
-            let start = output.len();
-            for slice in data.iter() {
-                let missing_length = start + length - output.len();
-                output.extend_from_slice(&slice[..slice.len().min(missing_length)]);
-                if slice.len() >= missing_length {
-                    break;
-                }
-            }
-            output.extend_from_slice(&suffix);
-            let tag = key.seal_in_place_separate_tag(nonce, aad, &mut output[start..])?;
-            output.extend_from_slice(tag.as_ref());
-        }
+        (self.key.key).seal_parts(nonce, &header, parts, &[content_type.into()], output)?;
         IoSlice::advance_slices(data, length);
         Ok(())
     }
@@ -273,7 +261,7 @@ impl Opener {
             return reject_record(AlertDescription::UnexpectedMessage);
         }
         let nonce = self.key.take_nonce()?;
-        let Ok(plaintext) = self.key.key.open_in_place(nonce, Aad::from(header), body) else {
+        let Ok(plaintext) = self.key.key.open_in_place(nonce, header, body) else {
             return reject_record(AlertDescription::BadRecordMac);
         };
         // The content is followed by its type, and then by zeros as padding.

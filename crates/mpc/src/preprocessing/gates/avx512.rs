@@ -4,11 +4,11 @@
 
 use fearless_simd::{Avx512, SimdBase, kernel};
 
-use crate::field::Fp;
 use crate::field::avx512::{
-    Constant, LANE_COUNT, SmallFactor, Vector, load_vector, reduce_vector, sum_small_products,
+    LANE_COUNT, SmallFactor, Vector, load_vector, reduce_vector, sum_small_products,
     sum_vector_products,
 };
+use crate::field::{Constant, Fp};
 use crate::keystream::{Counters, RoundKeys};
 use crate::preprocessing::packing::GROUP_LENGTH;
 
@@ -95,12 +95,12 @@ kernel!(
     pub(super) fn contribute_opening(
         token: Avx512,
         streams: Streams<2>,
-        weight: Fp,
+        weight: Constant,
         operands: [&[Fp]; 2],
         message: &mut [Fp],
     ) {
         let [next, previous] = &draw_columns(token, streams);
-        let (weight, operands) = (Constant::new(token, weight), operands.map(get_rows));
+        let operands = operands.map(get_rows);
         for (row, message) in get_rows_mut(message).iter_mut().enumerate() {
             let product = weight.multiply_vector(multiply_rows(token, operands, row));
             *message = reduce_vector(product + subtract_random(next[row], previous[row]));
@@ -113,7 +113,7 @@ pub(super) fn contribute_product(
     token: Avx512,
     streams: Streams<6>,
     is_seeded: bool,
-    weights: ([SmallFactor; 3], Fp),
+    weights: ([SmallFactor; 3], Constant),
     operands: [&[Fp]; 2],
     message: &mut [Fp],
     shares: &mut [Fp],
@@ -139,15 +139,12 @@ kernel!(
     fn contribute_with_streams<const N: usize>(
         token: Avx512,
         streams: Streams<N>,
-        weights: ([SmallFactor; 3], Fp),
+        weights: ([SmallFactor; 3], Constant),
         operands: [&[Fp]; 2],
         message: &mut [Fp],
         shares: &mut [Fp],
     ) {
-        let (mut counters, weight) = (
-            Counters::new(token, &streams.counter),
-            Constant::new(token, weights.1),
-        );
+        let (mut counters, weight) = (Counters::new(token, &streams.counter), weights.1);
         let (operands, message, shares) = (
             operands.map(get_rows),
             get_rows_mut(message),
