@@ -93,10 +93,10 @@ impl Run {
     fn with_every_gate(error: Fp, change_opening: impl FnMut(usize, &mut [Fp])) -> Self {
         let mut builder = CircuitBuilder::new();
         let inputs = [(); OUTPUT_MASK_INDEX + 1].map(|()| builder.add_input());
-        let debts = [(); 3].map(|()| builder.add_input());
-        builder.require_zero(&[(1, inputs[3]), (-1, debts[1])]);
+        let subtrahends = [(); 3].map(|()| builder.add_input());
+        builder.require_zero(&[(1, inputs[3]), (-1, subtrahends[1])]);
         let results = [0, 1, 2].map(|index| {
-            let terms = [(9, inputs[index]), (-1, debts[index])];
+            let terms = [(9, inputs[index]), (-1, subtrahends[index])];
             (1, builder.test_nonnegative(&terms, 0))
         });
         let majority = builder.test_nonnegative(&results, -2);
