@@ -18,9 +18,9 @@ same Raft term, which resets nothing. A later committed lease of that group woul
 **Fix.** A group that is expected to resume stays eligible, and ranks after the available ones. Eligibility still depends on the ledger's state alone.
 `bank_is_not_missing_while_its_only_group_changes_its_coordinator` tests it.
 
-## Open: the scheduler's windows cost goodput and time
+## The scheduler's windows cost goodput and time
 
-Two tests are at their limits, and pass or fail with any change of the random draws. So they can be neither required nor expected to fail, and are ignored.
+Two tests were at their limits, and passed or failed with any change of the random draws. The [second scheduler](admission-scheduler.md#the-present-design) fixed both.
 
 | Test | Measured | Cause |
 |---|---|---|

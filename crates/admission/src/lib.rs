@@ -24,7 +24,8 @@ pub use account::{CreditAccount, CreditDecision, Ticket};
 pub use allocator::{Allocator, EndedJob, ShardLoad, Supply};
 pub use pool::{Credit, CreditPool, NoCredit};
 pub use scheduler::{
-    Decision, GroupSupply, Refusal, RowClass, RowDemand, SILENT_BANK_MS, Scheduler, StageRate,
+    Decision, GroupSupply, Refusal, RowClass, RowDemand, SILENT_BANK_MS, Scheduler,
+    SchedulerStatus, StageRate,
 };
 
 /// The delay at which an overloaded shard is held: 40% of the default timeout. It is above the

@@ -3,10 +3,11 @@
 //! Invariant: work waits here, where it can still be refused. A row enters the collection, and later its
 //! group, only within a window of what that stage has proven to finish in time.
 
-mod backlog;
 mod constants;
 mod estimates;
+mod forecast;
 mod groups;
+mod pipeline;
 mod queue;
 mod rows;
 
@@ -14,22 +15,24 @@ use std::collections::BTreeMap;
 
 use bulwark_types::{ids::GroupId, time::Timestamp};
 
-use self::{
-    backlog::Backlog,
-    constants::{
-        BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_MS_PER_BANK, MAX_GROWTH_FACTOR,
-        MAX_INTERVAL_MS, MEMORY_MS, QUEUE_MS, STEADY_LOAD_FACTOR,
-    },
-    estimates::RecentMinimum,
-    groups::{Delays, GroupLoad, ShardLoad},
-    queue::QueuedRow,
-    rows::{Batch, PendingRows, Stage},
-};
 pub use self::{
     constants::SILENT_BANK_MS,
     estimates::StageRate,
     groups::GroupSupply,
     queue::{RowClass, RowDemand},
+};
+use self::{
+    constants::{
+        BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION, INTERVAL_MS_PER_BANK,
+        MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS, MEMORY_MS, OUTAGE_MS,
+        ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, SUPPLY_SMOOTHING_MS,
+    },
+    estimates::{RecentMinimum, compute_decay},
+    forecast::Forecaster,
+    groups::{Delays, LoadState, ShardLoad, estimate_generation_ms},
+    pipeline::{Pipeline, Results},
+    queue::{Outlook, QueuedRow},
+    rows::{Batch, PendingRows, Stage},
 };
 
 /// Why a row gets 429.
@@ -81,22 +84,40 @@ pub enum Decision<K> {
     Refuse(K, Refusal),
 }
 
+/// What the scheduler has measured at its last poll.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SchedulerStatus {
+    /// The rows that the shard may have in flight.
+    pub window_row_count: f64,
+    /// The time from the start of a batch to its results.
+    pub delay_ms: f64,
+}
+
 /// The pending rows of one leader's term, by a key `K` of its owner.
 pub struct Scheduler<K> {
     rows: PendingRows<K>,
     /// The new rows whose wait has not been predicted.
     unreviewed_keys: Vec<K>,
-    backlog: Option<Backlog>,
-    /// The last network time that no queue has raised.
-    unloaded_network_ms: f64,
+    forecaster: Forecaster,
+    pipeline: Pipeline,
+    /// Each group's finished blocks at the last poll.
+    finished_block_counts: BTreeMap<GroupId, u64>,
+    /// The blocks that have been suspended since then, less those that have recently resumed and will finish again.
+    suspended_block_count: f64,
+    /// When this leader has taken over a shard with results.
+    takeover_time: Timestamp,
     collection_delay: RecentMinimum,
-    vote_delay: RecentMinimum,
     commit_delay: RecentMinimum,
+    /// The longest recent commit, with exponential decay.
+    peak_commit_ms: f64,
     /// The last batch of each group.
     last_batches: BTreeMap<GroupId, Batch>,
     /// The interval that the banks of the last batch need.
     base_interval_ms: f64,
+    /// No batch starts before this time.
+    paced_until: Timestamp,
     overloaded_until: Timestamp,
+    status: SchedulerStatus,
     decisions: Vec<Decision<K>>,
     now: Timestamp,
     next_timeout: Option<Timestamp>,
@@ -107,14 +128,19 @@ impl<K> Default for Scheduler<K> {
         Self {
             rows: PendingRows::default(),
             unreviewed_keys: Vec::new(),
-            backlog: None,
-            unloaded_network_ms: 0.0,
+            forecaster: Forecaster::default(),
+            pipeline: Pipeline::default(),
+            finished_block_counts: BTreeMap::new(),
+            suspended_block_count: 0.0,
+            takeover_time: Timestamp::default(),
             collection_delay: RecentMinimum::default(),
-            vote_delay: RecentMinimum::default(),
             commit_delay: RecentMinimum::default(),
+            peak_commit_ms: 0.0,
             last_batches: BTreeMap::new(),
             base_interval_ms: 0.0,
+            paced_until: Timestamp::default(),
             overloaded_until: Timestamp::default(),
+            status: SchedulerStatus::default(),
             decisions: Vec::new(),
             now: Timestamp::default(),
             next_timeout: None,
@@ -138,30 +164,29 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Records that a row waits only for banks that are down, late, or silent for [`SILENT_BANK_MS`]. It holds
     /// no capacity until it is ready, so that a dead bank causes no overload.
     pub fn suspend_row(&mut self, key: K, now: Timestamp) {
-        if let Some(demand) = self.end_collection(key, now)
-            && let Some(backlog) = &mut self.backlog
-        {
-            backlog.record_suspension(demand.block_count);
-        }
-    }
-
-    fn end_collection(&mut self, key: K, now: Timestamp) -> Option<RowDemand> {
         self.advance_time(now);
-        let (demand, Stage::Collecting(batch)) = self.rows.get_row(key)? else {
-            return None;
-        };
-        (self.collection_delay).add_sample(now.get_ms_since(batch.formed_at), now);
-        self.rows.insert_row(key, demand, Stage::Suspended(batch));
-        Some(demand)
+        if let Some((demand, Stage::Collecting(batch))) = self.rows.get_row(key) {
+            self.rows.insert_row(key, demand, Stage::Suspended(batch));
+            self.suspended_block_count += demand.block_count as f64;
+            self.forecaster.record_production(demand.block_count);
+        }
     }
 
     /// Records that a row has its votes. It gets a [`Decision::Lease`] as soon as its group can take it.
     pub fn mark_ready(&mut self, key: K, now: Timestamp) {
-        self.end_collection(key, now);
-        if let Some((demand, Stage::Suspended(batch))) = self.rows.get_row(key) {
-            (self.vote_delay).add_sample(now.get_ms_since(batch.formed_at), now);
-            self.rows.insert_row(key, demand, Stage::Ready(batch));
-        }
+        self.advance_time(now);
+        let (demand, batch, stage) = match self.rows.get_row(key) {
+            Some((demand, Stage::Collecting(batch))) => (demand, batch, Stage::Ready(batch)),
+            Some((demand, Stage::Suspended(batch))) => {
+                self.suspended_block_count -= demand.block_count as f64;
+                (demand, batch, Stage::Resumed(batch))
+            }
+            _ => return,
+        };
+        let duration_ms = now.get_ms_since(batch.formed_at);
+        self.pipeline.record_collection(duration_ms);
+        self.collection_delay.add_sample(duration_ms, now);
+        self.rows.insert_row(key, demand, stage);
     }
 
     /// Removes a row that ends without a lease.
@@ -171,12 +196,19 @@ impl<K: Copy + Ord> Scheduler<K> {
 
     /// Records that a lease has committed, `duration_ms` after its proposal.
     pub fn record_commit(&mut self, duration_ms: u64, now: Timestamp) {
+        self.advance_time(now);
         self.commit_delay.add_sample(duration_ms, now);
+        self.peak_commit_ms = self.peak_commit_ms.max(duration_ms as f64);
     }
 
     /// Returns the number of rows that wait for a batch.
     pub fn count_queued_rows(&self) -> usize {
         self.rows.queue.count_rows()
+    }
+
+    /// Returns the measurements of the last poll.
+    pub fn get_status(&self) -> SchedulerStatus {
+        self.status
     }
 
     /// Returns whether a row has recently been refused for the backlog.
@@ -199,57 +231,109 @@ impl<K: Copy + Ord> Scheduler<K> {
     ) -> Vec<Decision<K>> {
         self.advance_time(now);
         self.next_timeout = None;
-        let mut load = self.measure_load(groups);
+        self.record_results(groups);
+        let delays = Delays {
+            collection_ms: self.collection_delay.get_delay_ms(now),
+            commit_ms: self.commit_delay.get_delay_ms(now),
+            peak_commit_ms: self.peak_commit_ms,
+        };
+        let mut load = ShardLoad::new(groups, &self.pipeline, self.classify_load(), delays, now);
         self.lease_ready_rows(&mut load);
         for (index, supply) in groups.iter().enumerate() {
             let reservation = self.rows.get_reservation(supply.group);
             load.add_rows(index, reservation.row_count, reservation.block_count);
         }
         let required_times_ms = (0..groups.len()).map(|index| load.compute_required_ms(index));
-        let required_ms = required_times_ms.reduce(f64::min).unwrap_or(0.0);
+        let mut required_ms = required_times_ms.reduce(f64::min).unwrap_or(0.0);
+        self.rows.queue.set_required_ms(required_ms);
+        // A long delay can end at any time, so it refuses no row that can still wait.
+        required_ms = required_ms.min(match load.state {
+            LoadState::Overloaded => MAX_BASE_DELAY_MS,
+            LoadState::Steady | LoadState::Rising => self.pipeline.get_base_delay_ms(now),
+        });
         loop {
             let leading_rows = self.refuse_leading_rows(groups, &is_permitted, required_ms);
             if !self.form_batch(&leading_rows, &mut load, &is_permitted) {
                 break;
             }
         }
+        (self.pipeline).record_blocks(Results::default(), load.window.block_count, now);
         self.review_new_rows(&load, required_ms);
+        self.status = SchedulerStatus {
+            window_row_count: load.window.estimate_max_rows(),
+            delay_ms: self.pipeline.measure_delay_ms(now),
+        };
         std::mem::take(&mut self.decisions)
     }
 
-    fn measure_load(&mut self, groups: &[GroupSupply]) -> ShardLoad {
-        let delays = Delays {
-            collection_ms: self.collection_delay.get_delay_ms(self.now),
-            vote_ms: self.vote_delay.get_delay_ms(self.now),
-            commit_ms: self.commit_delay.get_delay_ms(self.now),
-        };
-        let network_ms = delays.compute_network_ms();
-        // A delay that rises with the load is a queue, and one that rises without it is the network's.
-        let lasting_rate: f64 = (groups.iter())
-            .map(|supply| supply.rate.compute_lasting_throughput(self.now))
-            .sum();
-        let is_overloaded = self.is_overloaded(self.now);
-        let is_steady = !is_overloaded
-            && self.rows.queue.compute_arrival_rate() <= STEADY_LOAD_FACTOR * lasting_rate;
-        if is_steady || self.unloaded_network_ms == 0.0 || network_ms < self.unloaded_network_ms {
-            self.unloaded_network_ms = network_ms;
+    fn classify_load(&self) -> LoadState {
+        let (queue, throughput) = (&self.rows.queue, self.pipeline.proven_throughput);
+        // The rows that have waited for a new leader arrive at once.
+        let outage_factor = OUTAGE_MS as f64 / SMOOTHING_MS
+            * compute_decay(self.now.get_ms_since(self.takeover_time), SMOOTHING_MS);
+        let has_steady_arrivals =
+            queue.compute_arrival_rate() <= (STEADY_LOAD_FACTOR + outage_factor) * throughput;
+        if self.is_overloaded(self.now) {
+            LoadState::Overloaded
+        } else if has_steady_arrivals
+            && queue.count_blocks() as f64 <= OUTAGE_MS as f64 * throughput
+        {
+            LoadState::Steady
+        } else {
+            LoadState::Rising
         }
-        ShardLoad::new(
-            groups,
-            delays,
-            self.unloaded_network_ms,
-            is_overloaded,
-            self.now,
-        )
+    }
+
+    fn record_results(&mut self, groups: &[GroupSupply]) {
+        let is_first_poll = self.finished_block_counts.is_empty();
+        // Under overload, a full link also makes banks silent, and their rows prove no throughput.
+        let is_overloaded = self.is_overloaded(self.now);
+        let suspended_count = self.suspended_block_count.max(0.0);
+        self.suspended_block_count -= suspended_count;
+        let mut results = Results {
+            block_count: u64::from(!is_overloaded) * suspended_count as u64,
+            lease_ms: None,
+        };
+        let mut block_count = 0;
+        for GroupSupply {
+            group,
+            rate,
+            leased_block_count,
+            ..
+        } in groups
+        {
+            let previous_count =
+                (self.finished_block_counts).insert(*group, rate.total_block_count);
+            if let Some(count) = previous_count.filter(|&count| count < rate.total_block_count) {
+                results.block_count += rate.total_block_count - count;
+                results.lease_ms = results
+                    .lease_ms
+                    .into_iter()
+                    .chain([rate.last_duration_ms])
+                    .min();
+            }
+            block_count += leased_block_count + self.rows.get_reservation(*group).block_count;
+        }
+        self.pipeline.generation_ms = estimate_generation_ms(groups);
+        (self.pipeline).record_blocks(results, block_count, self.now);
+        if is_first_poll {
+            let rates = groups
+                .iter()
+                .map(|supply| supply.rate.get_last_throughput());
+            self.pipeline.proven_throughput = rates.sum();
+            if self.pipeline.proven_throughput > 0.0 {
+                self.takeover_time = self.now;
+            }
+        }
     }
 
     fn advance_time(&mut self, now: Timestamp) {
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.now, now));
         if elapsed_ms > 0 {
             self.rows.queue.advance_time(now);
-            if let Some(backlog) = &mut self.backlog {
-                backlog.advance_time(elapsed_ms);
-            }
+            self.peak_commit_ms *= compute_decay(elapsed_ms, SUPPLY_SMOOTHING_MS);
+            self.suspended_block_count *= compute_decay(elapsed_ms, SMOOTHING_MS);
+            (self.forecaster).advance_time(elapsed_ms, self.pipeline.measure_throughput(now));
         }
     }
 
@@ -258,6 +342,9 @@ impl<K: Copy + Ord> Scheduler<K> {
     }
 
     fn refuse_row(&mut self, key: K, refusal: Refusal) {
+        if let Some((demand, _)) = self.rows.get_row(key) {
+            self.rows.queue.record_refusal(&demand);
+        }
         self.rows.remove_row(key);
         self.decisions.push(Decision::Refuse(key, refusal));
         if refusal == Refusal::Backlog {
@@ -270,7 +357,7 @@ impl<K: Copy + Ord> Scheduler<K> {
     fn lease_ready_rows(&mut self, load: &mut ShardLoad) {
         let (mut leases, mut late_keys) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
         let (mut full_groups, mut leased_block_count) = (Vec::new(), 0);
-        for (key, demand, batch) in self.rows.list_ready_rows() {
+        for (key, demand, batch, was_suspended) in self.rows.list_ready_rows() {
             let index = load
                 .groups
                 .iter()
@@ -282,8 +369,7 @@ impl<K: Copy + Ord> Scheduler<K> {
                 });
             if let Some(index) = index {
                 let remaining_ms = demand.cutoff.get_ms_since(self.now) as f64;
-                if demand.class != RowClass::Saved
-                    && remaining_ms <= load.groups[index].compute_required_ms()
+                if demand.class != RowClass::Saved && remaining_ms <= load.groups[index].required_ms
                 {
                     late_keys.push(key);
                     continue;
@@ -291,7 +377,10 @@ impl<K: Copy + Ord> Scheduler<K> {
                 if full_groups.contains(&index) {
                     continue;
                 }
-                if !load.can_take_rows(index, 1, demand.block_count) {
+                let has_kept_room = !was_suspended
+                    && load.state == LoadState::Steady
+                    && load.groups[index].free_block_count >= demand.block_count;
+                if !has_kept_room && !load.can_take_rows(index, 1, demand.block_count) {
                     full_groups.push(index);
                     continue;
                 }
@@ -300,13 +389,8 @@ impl<K: Copy + Ord> Scheduler<K> {
             }
             leases.entry(batch).or_default().push(key);
         }
-        if let Some(backlog) = &mut self.backlog {
-            let stocks = load
-                .groups
-                .iter()
-                .map(|group| group.supply.stock_block_count);
-            backlog.record_poll(stocks.fold(0, u64::saturating_add), leased_block_count);
-        }
+        let stocks = (load.groups.iter()).map(|group| group.supply.stock_block_count);
+        (self.forecaster).record_stock(stocks.fold(0, u64::saturating_add), leased_block_count);
         if !full_groups.is_empty() {
             self.request_poll(self.now.add_ms(MAX_INTERVAL_MS as u64));
         }
@@ -341,6 +425,7 @@ impl<K: Copy + Ord> Scheduler<K> {
                 } else if !groups.iter().any(can_supply) {
                     self.refuse_row(row.key, Refusal::NoGroup);
                 } else if wait_end <= self.now {
+                    self.pipeline.proven_throughput = 0.0;
                     self.refuse_row(row.key, Refusal::Backlog);
                 } else {
                     self.request_poll(last_start.min(wait_end));
@@ -393,7 +478,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         &self,
         load: &ShardLoad,
         group_index: usize,
-        call_count: usize,
+        leading_rows: &[QueuedRow<K>],
     ) -> Timestamp {
         let (row_count, block_count) = (
             self.rows.queue.count_rows() as u64,
@@ -408,22 +493,44 @@ impl<K: Copy + Ord> Scheduler<K> {
                 full_row_count,
                 full_row_count * row_block_count,
             );
+        let rotation_ms = MAX_INTERVAL_MS.min(ROTATION_MS / load.groups.len() as f64);
+        let (stock_usage, window_usage) =
+            (group.measure_stock_usage(), group.window.measure_usage());
         // Rows that wait for capacity anyway also wait until a group has room for a full batch.
-        let usage = if has_full_queue
-            && (self.is_overloaded(self.now)
-                || group.measure_stock_usage() > group.window.measure_usage())
+        let load_ms = if has_full_queue && stock_usage > window_usage {
+            rotation_ms
+        } else if has_full_queue
+            && (load.state == LoadState::Overloaded || self.forecaster.is_saturated())
         {
-            1.0
+            MAX_INTERVAL_MS
         } else {
-            group.measure_utilization()
+            (rotation_ms * stock_usage.powi(2)).max(MAX_INTERVAL_MS * window_usage.powi(3))
         };
-        let rotation_ms = MAX_INTERVAL_MS.min(2.0 * QUEUE_MS / load.groups.len() as f64);
         // A slow bank must not delay the rows that name a few others.
+        let call_count: usize = (leading_rows.iter())
+            .map(|row| row.demand.contributor_count)
+            .sum();
         let width = (INTERVAL_MS_PER_BANK * call_count as f64 / BASE_INTERVAL_MS).min(1.0);
-        let interval_ms = (self.base_interval_ms)
-            .max(width * load.delays.vote_ms / CONCURRENT_BATCH_COUNT)
-            .max(rotation_ms * usage.powi(2))
-            .min(MAX_INTERVAL_MS);
+        let remaining_times_ms =
+            (leading_rows.iter()).map(|row| row.demand.cutoff.get_ms_since(self.now));
+        let interval_ms = load_ms
+            .max(
+                width
+                    * load
+                        .delays
+                        .collection_ms
+                        .min(MAX_INTERVAL_MS * CONCURRENT_BATCH_COUNT)
+                    / CONCURRENT_BATCH_COUNT,
+            )
+            .max(
+                f64::from(load.state != LoadState::Steady) * load.queue_ms / CONCURRENT_BATCH_COUNT,
+            )
+            .min(
+                INTERVAL_FRACTION
+                    * (remaining_times_ms.min().unwrap_or(0) as f64
+                        - load.compute_required_ms(group_index)),
+            )
+            .clamp(self.base_interval_ms, MAX_PACING_MS);
         match self.last_batches.values().max() {
             Some(batch) if !is_full => batch.formed_at.add_ms(interval_ms as u64),
             _ => self.now,
@@ -447,12 +554,11 @@ impl<K: Copy + Ord> Scheduler<K> {
                 && is_permitted(row.key, group)
         };
         let Some(index) = self.select_group(leading_rows, load, is_eligible) else {
-            self.backlog.get_or_insert(Backlog::new(now));
+            self.forecaster.start_backlog(now);
             self.request_poll(now.add_ms(MAX_INTERVAL_MS as u64));
             return false;
         };
-        let call_counts = leading_rows.iter().map(|row| row.demand.contributor_count);
-        let due_at = self.compute_batch_time(load, index, call_counts.sum());
+        let due_at = (self.compute_batch_time(load, index, leading_rows)).max(self.paced_until);
         if now < due_at {
             self.request_poll(due_at);
             return false;
@@ -471,6 +577,15 @@ impl<K: Copy + Ord> Scheduler<K> {
         let rows =
             (self.rows.queue).take_batch(|row| is_eligible(row, group, required_ms), try_add);
         self.start_collection(group, &rows);
+        // A window that is filled at once also empties at once, which leaves a shared resource idle.
+        if load.state == LoadState::Overloaded
+            || (load.state == LoadState::Rising && self.forecaster.is_saturated())
+        {
+            let block_count: u64 = rows.iter().map(|row| row.demand.block_count).sum();
+            let throughput = (self.pipeline.measure_throughput(now)).max(load.lasting_throughput);
+            let duration_ms = block_count as f64 / (MARGIN_FACTOR * throughput);
+            self.paced_until = now.add_ms(duration_ms.min(MAX_PACING_MS) as u64);
+        }
         true
     }
 
@@ -492,62 +607,38 @@ impl<K: Copy + Ord> Scheduler<K> {
         let call_count: usize = rows.iter().map(|row| row.demand.contributor_count).sum();
         self.base_interval_ms = BASE_INTERVAL_MS.min(INTERVAL_MS_PER_BANK * call_count as f64);
         // `review_new_rows` ends the backlog if this poll leaves no new row.
-        self.backlog.get_or_insert(Backlog::new(self.now));
+        self.forecaster.start_backlog(self.now);
         let rows = rows.iter().map(|row| row.key).collect();
         self.decisions.push(Decision::Collect { group, rows });
     }
 
-    /// Refuses the new rows that the backlog would delay too long. Each is reviewed once, so a 429 comes early.
+    /// Refuses the rows that the backlog would delay too long: each new one, and the last ones of each bank.
     fn review_new_rows(&mut self, load: &ShardLoad, required_ms: f64) {
         if !self.rows.queue.has_new_rows() {
-            self.backlog = None;
+            self.forecaster.end_backlog();
             self.unreviewed_keys.clear();
         }
-        let Some(backlog) = self.backlog else {
+        let forecast = (self.forecaster).take_forecast(load, &self.pipeline, self.now);
+        if let Some(time) = self.forecaster.get_review_time(load.state) {
+            self.request_poll(time);
+        }
+        let Some(forecast) = forecast else {
             return;
         };
-        let observation_end = backlog.compute_observation_end(self.unloaded_network_ms);
-        if self.now < observation_end {
-            return self.request_poll(observation_end);
-        }
-        // A stall drains nothing, and a window that still grows drains less than the capacity.
-        let (group_count, now) = (load.groups.len() as f64, self.now);
-        let lasting_rate: f64 = (load.groups.iter())
-            .map(|group| group.supply.rate.compute_lasting_throughput(now))
-            .sum();
-        let stock_usage = load
-            .groups
-            .iter()
-            .map(GroupLoad::measure_stock_usage)
-            .sum::<f64>()
-            / group_count;
-        let weight = if self.is_overloaded(now) {
-            0.0
-        } else {
-            (2.0 - 2.0 * stock_usage).min(1.0)
+        let outlook = Outlook {
+            forecast,
+            required_ms,
+            excess_block_count: load.window.count_excess_blocks(),
+            is_overloaded: load.state == LoadState::Overloaded,
         };
-        let is_steady = self.rows.queue.compute_arrival_rate() <= MAX_GROWTH_FACTOR * lasting_rate;
-        let factor_after_stall = if is_steady {
-            MAX_GROWTH_FACTOR
-        } else {
-            load.growth_factor
-        };
-        let predict_supply = |time_ms: f64| {
-            let factor = (weight * load.growth_factor).max(1.0);
-            backlog
-                .predict_supply(factor * time_ms)
-                .max(weight * factor_after_stall * lasting_rate * time_ms)
-        };
-        while let Some(key) = self.unreviewed_keys.pop() {
-            if let Some((demand, _)) = self.rows.get_row(key) {
-                let slack_ms = demand.cutoff.get_ms_since(self.now) as f64 - required_ms;
-                if !self
-                    .rows
-                    .queue
-                    .review_row(key, &demand, slack_ms, predict_supply)
-                {
-                    self.refuse_row(key, Refusal::Backlog);
-                }
+        let mut keys = std::mem::take(&mut self.unreviewed_keys);
+        keys.extend(self.rows.queue.list_last_keys());
+        while let Some(key) = keys.pop() {
+            if let Some(row) = self.rows.get_new_row(key)
+                && !self.rows.queue.review_row(&row, &outlook)
+            {
+                self.refuse_row(key, Refusal::Backlog);
+                keys.extend(self.rows.queue.get_last_key(&row.demand));
             }
         }
     }

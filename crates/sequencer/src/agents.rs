@@ -309,6 +309,8 @@ pub(crate) struct Banks {
     banks: BTreeMap<BankId, Bank>,
     /// Whether half of the banks are late, which shows a slow leader or a shared bottleneck.
     pub is_lateness_widespread: bool,
+    /// The median of the banks' mean latencies.
+    median_latency_ms: f64,
 }
 
 impl Banks {
@@ -332,5 +334,18 @@ impl Banks {
             late_count += usize::from(bank.agents.iter().all(Agent::is_late));
         }
         self.is_lateness_widespread = 2 * late_count >= views.len();
+        let mut latencies =
+            Vec::from_iter(self.banks.values().filter_map(|bank| bank.mean_latency_ms));
+        latencies.sort_by(f64::total_cmp);
+        self.median_latency_ms = match latencies.len() {
+            0..3 => 0.0,
+            count => latencies[(count - 1) / 2],
+        };
+    }
+
+    /// Returns whether all banks are so slow that a silence of `duration_ms` shows a full link and no fault.
+    pub fn is_usual_silence(&self, duration_ms: u64) -> bool {
+        let usual_ms = (HEDGE_LATENCY_FACTOR * self.median_latency_ms) as u64;
+        usual_ms > duration_ms.max(SILENCE_MS)
     }
 }

@@ -342,6 +342,7 @@ impl Batch {
     pub fn poll_changes(&mut self, context: &mut Context, now: Timestamp) -> Changes {
         let mut changes = Changes::default();
         let mut next_time = now.add_ms(RECHECK_INTERVAL_MS);
+        let is_congested = (context.banks).is_usual_silence(now.get_ms_since(self.formed_at));
         for index in self.list_decidable_rows(context, now).iter() {
             match self.decide_row(index, context, now) {
                 Progress::Ended(outcome) => {
@@ -357,7 +358,7 @@ impl Batch {
                 }
                 Progress::Waiting { until, is_stalled } => {
                     next_time = next_time.min(until);
-                    if is_stalled && !self.stalled_rows.contains(index) {
+                    if is_stalled && !is_congested && !self.stalled_rows.contains(index) {
                         changes.stalled_rows.insert(index);
                     }
                 }
@@ -383,7 +384,7 @@ impl Batch {
             open_rows: self.open_rows,
             saved_rows: self.saved_rows,
             max_hedge_delay_ms: self.max_hedge_delay_ms,
-            is_delay_shared: 2 * answered_count + 1 < self.asked_bank_count,
+            is_delay_shared: is_congested || 2 * answered_count + 1 < self.asked_bank_count,
             now,
         };
         for source in self.sources.values_mut() {

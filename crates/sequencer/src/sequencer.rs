@@ -298,7 +298,10 @@ impl<K: Copy + Ord> Sequencer<K> {
         }
         let is_permitted = |key, group| matches!(&self.rows[&key].stage, Stage::Queued { permitted_groups, .. } if permitted_groups.contains(&group));
         let decisions = self.scheduler.poll_decisions(supplies, is_permitted, now);
+        let status = self.scheduler.get_status();
+        self.context.metrics.record_status(status);
         tracing::trace!(
+            ?status,
             ?supplies,
             queued_count = self.scheduler.count_queued_rows(),
             decision_count = decisions.len(),
@@ -391,6 +394,7 @@ impl<K: Copy + Ord> Sequencer<K> {
     }
 
     fn fail_row(&mut self, key: K, error: RowError) {
+        tracing::debug!(?error, submitter = ?self.rows.get(&key).map(|pending| pending.row.get_header().submitter), "a row has failed");
         tracing::debug!(?error, "refused a row");
         self.remove_row(key);
         self.actions.push(Action::Fail(key, error));

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use bulwark_admission::SchedulerStatus;
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId};
-use metrics::{Counter, Histogram, counter, histogram};
+use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 
 const BATCH_SIZE_LIMITS: [usize; 4] = [1, 4, 16, MAX_ROW_COUNT];
 
@@ -19,6 +20,8 @@ pub(crate) struct Metrics {
     pub bypassed_agents: Counter,
     pub outdated_books: Counter,
     pub repeated_rows: Counter,
+    window_rows: Gauge,
+    delay_seconds: Gauge,
     last_votes: BTreeMap<BankId, Counter>,
 }
 
@@ -39,6 +42,8 @@ impl Metrics {
             bypassed_agents: counter!("bulwark_ledger_bypassed_agents_total"),
             outdated_books: counter!("bulwark_ledger_outdated_books_total"),
             repeated_rows: counter!("bulwark_ledger_repeated_rows_total"),
+            window_rows: gauge!("bulwark_ledger_admission_window_jobs"),
+            delay_seconds: gauge!("bulwark_ledger_job_delay_seconds"),
             last_votes: BTreeMap::new(),
         }
     }
@@ -46,6 +51,11 @@ impl Metrics {
     pub fn record_batch(&self, row_count: usize) {
         self.batches[BATCH_SIZE_LIMITS.partition_point(|&limit| limit < row_count)].increment(1);
         self.batch_rows.increment(row_count as u64);
+    }
+
+    pub fn record_status(&self, status: SchedulerStatus) {
+        self.window_rows.set(status.window_row_count);
+        self.delay_seconds.set(status.delay_ms / 1000.0);
     }
 
     /// Counts a batch whose collection ended with the vote of `bank`.

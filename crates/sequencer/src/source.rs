@@ -34,7 +34,7 @@ pub(crate) struct CallConditions {
     pub saved_rows: RowSet,
     /// Half of the shortest collection time.
     pub max_hedge_delay_ms: u64,
-    /// Whether most banks have not answered. The cause is then the leader or an overload, to which further calls would add.
+    /// Whether most banks are slow or have not answered. The cause is then the leader or an overload, to which further calls would add.
     pub is_delay_shared: bool,
     pub now: Timestamp,
 }

@@ -3,7 +3,6 @@
 use bulwark_simulator::run_failover_seed;
 
 #[test]
-#[ignore = "open bug: the scheduler's windows drain the backlog slowly, and the result depends on the random draws"]
 fn failover_at_the_peak_leaves_no_backlog() {
     let report = run_failover_seed(0, 4);
     println!("{report:?}");

@@ -46,7 +46,6 @@ fn overload_of_faster_ledger_links_with_the_longest_timeout_is_refused() {
 }
 
 #[test]
-#[ignore = "open bug: the scheduler's windows leave stock unused, and the result depends on the random draws"]
 fn overload_of_the_triples_is_refused() {
     run_conditions(Bottleneck::WorkerLinks, 4.0, 3000);
 }

@@ -1,29 +1,47 @@
 //! The scheduler's constants. `journal/admission-scheduler.md` has what each one gains.
 
-/// The time constant of the rates and durations.
+use std::ops::Range;
+
+/// The time constant of a bank's usage and arrivals, and of a group's rate.
 pub const SMOOTHING_MS: f64 = 500.0;
+/// The time constant of the rates that predict a wait.
+pub const SUPPLY_SMOOTHING_MS: f64 = 1000.0;
+/// The time constant with which a refused bank's queue shrinks.
+pub const REFUSAL_SMOOTHING_MS: f64 = 1500.0;
 /// The time constant of all that must outlast a failover.
 pub const MEMORY_MS: f64 = 3000.0;
+/// The time constant with which a proven throughput is forgotten.
+pub const PROOF_MS: f64 = 10_000.0;
 /// A delay or a rate can exceed its estimate by this factor.
 pub const MARGIN_FACTOR: f64 = 1.5;
 
-/// The queueing time that a window allows, beyond the base delay.
-pub const QUEUE_MS: f64 = 400.0;
-/// A longer round trip is taken for a queue. It is above that of every supported network.
-pub const MAX_ROUND_TRIP_MS: f64 = 80.0;
-/// A longer fsync is taken for a queue.
-pub const MAX_FSYNC_MS: f64 = 300.0;
-/// The round trips from the start of a collection to the commit of its results.
-pub const ROUND_TRIP_COUNT: f64 = 7.0;
-
-/// A shard without a queue is assumed to have this multiple of its throughput as capacity.
-pub const MAX_GROWTH_FACTOR: f64 = 2.5;
-/// Arrivals below this multiple of the lasting throughput are no increase of the load.
-pub const STEADY_LOAD_FACTOR: f64 = 1.35;
+/// A window allows this multiple of the base delay, and so grows by at least this factor in each round.
+pub const BASE_DELAY_FACTOR: f64 = 2.0;
+/// What a window allows on top of that.
+pub const QUEUE_MS: f64 = 350.0;
+/// What it allows further while the groups generate, which delays a lease however few rows are in flight.
+pub const GENERATION_MS: f64 = 500.0;
+/// The groups generate without a pause if they lack this fraction of their stock.
+pub const GENERATION_STOCK_FRACTION: f64 = 0.2;
+/// A delay above this multiple of the base delay plus [`MIN_QUEUE_MS`] shows a queue.
+pub const QUEUE_DELAY_FACTOR: f64 = 1.6;
+pub const MIN_QUEUE_MS: f64 = 150.0;
+/// The most that a window allows.
+pub const MAX_TARGET_MS: f64 = 1700.0;
+/// A longer delay is never taken for the base delay.
+pub const MAX_BASE_DELAY_MS: f64 = MAX_TARGET_MS / MARGIN_FACTOR;
+/// A steady shard may have in flight what it has lately finished in this time.
+pub const STALL_MS: f64 = 800.0;
+/// The round trips from the start of a collection to the commit of its results, with a margin.
+pub const ROUND_TRIP_COUNT: f64 = 8.0;
+/// The fsyncs that a row's two commits can wait for.
+pub const FSYNC_COUNT: f64 = 4.0;
 /// The rows that a group gets before it has proven a rate.
-pub const INITIAL_GROUP_ROW_COUNT: f64 = 2.0;
-/// The rate at which an unproven group gets further rows during the base delay: the design's peak.
-pub const ASSUMED_GROUP_ROWS_PER_MS: f64 = 0.025;
+pub const INITIAL_GROUP_ROW_COUNT: f64 = 3.0;
+/// Arrivals below this multiple of the proven throughput are no increase of the load.
+pub const STEADY_LOAD_FACTOR: f64 = 1.35;
+/// The longest outage whose backlog is no increase of the load.
+pub const OUTAGE_MS: u64 = 2500;
 
 /// What each called bank adds to the interval between batches: 8 ms for 60 banks.
 pub const INTERVAL_MS_PER_BANK: f64 = 8.0 / 60.0;
@@ -31,27 +49,45 @@ pub const INTERVAL_MS_PER_BANK: f64 = 8.0 / 60.0;
 pub const BASE_INTERVAL_MS: f64 = 8.0;
 /// The interval between partial batches of a saturated shard.
 pub const MAX_INTERVAL_MS: f64 = 100.0;
+/// The longest pause between two batches, for a shard whose rows in flight wait in a queue.
+pub const MAX_PACING_MS: f64 = 200.0;
+/// While triples are short, each group gets a batch in this time. Stock that waits for a batch shortens no queue.
+pub const ROTATION_MS: f64 = 700.0;
 /// The partial batches that start within one collection time.
 pub const CONCURRENT_BATCH_COUNT: f64 = 4.0;
+/// The most of its spare time that a row waits for its batch to fill.
+pub const INTERVAL_FRACTION: f64 = 0.125;
 
-/// How long a backlog lasts before its drain rate is used to refuse rows. Windows grow more slowly on a
-/// slow network, which gets the longer time.
-pub const MIN_OBSERVATION_MS: f64 = 200.0;
-pub const MAX_OBSERVATION_MS: f64 = 700.0;
-/// The fraction of its remaining time for which a new row may be predicted to wait.
-pub const PREDICTED_WAIT_FRACTION: f64 = 0.5;
-/// The same for a bank that has been refused for some seconds, whose queue only adds latency.
-pub const OVERLOAD_WAIT_FRACTION: f64 = 0.15;
-/// The fraction for which it may actually wait.
+/// An older row is refused only if it has no chance. A backlog is observed for as long before the first refusal.
+pub const REVIEW_MS: u64 = 200;
+/// The interval between reviews.
+pub const REVIEW_INTERVAL_MS: u64 = 25;
+/// The ages at which a row without a chance is refused. An earlier forecast is often far too low.
+pub const LATE_REVIEW_AGES_MS: Range<u64> = 700..1500;
+/// The fraction of its spare time for which a new row may be predicted to wait.
+pub const PREDICTED_WAIT_FRACTION: f64 = 0.4;
+/// The same under overload, for a bank that has had no refusal lately. So a burst leaves room for it.
+pub const UNREFUSED_WAIT_FRACTION: f64 = 0.45;
+/// The same for a row that needs no more than its bank's share, however long the other queues are.
+pub const FAIR_WAIT_FRACTION: f64 = 0.35;
+/// That for a bank that has been refused for some seconds, whose queue only adds latency.
+pub const OVERLOAD_WAIT_FRACTION: f64 = 0.2;
+/// A row that has waited for this fraction is overdue.
+pub const OVERDUE_WAIT_FRACTION: f64 = 0.4;
+/// The fraction of its remaining time for which a row may actually wait.
 pub const MAX_WAIT_FRACTION: f64 = 0.75;
 /// A bank's share shrinks in proportion while its first row has between these times left. So a burst with a long
 /// timeout yields to other banks, and still gets its full share before its cut-off.
 pub const FULL_SHARE_MS: u64 = 3000;
 pub const MIN_SHARE_MS: u64 = 12_000;
-/// A bank's first rows are not refused by prediction: this many, and one under a lasting overload.
+/// The first rows of a bank that has had no refusal lately are not refused by prediction.
 pub const MIN_BANK_QUEUE_LENGTH: f64 = 4.0;
 /// The same for a bank within its share, whose arrivals are random.
 pub const SMALL_BANK_QUEUE_LENGTH: usize = 12;
+/// A bank is within its share if it offers less than this multiple of an equal share of what is served.
+pub const SMALL_BANK_SHARES: f64 = 1.2;
+/// Below this multiple, it also goes before other banks' overdue rows.
+pub const PRIORITY_SHARES: f64 = 0.6;
 /// Bounds the pending rows, of about 2 kB each. A bank may have as many as remain free.
 pub const MAX_PENDING_ROW_COUNT: usize = 1 << 16;
 
@@ -60,9 +96,9 @@ pub const SILENT_BANK_MS: u64 = 250;
 
 const _: () = {
     // A silent bank is detected before it has filled a window.
-    assert!(1.5 * SILENT_BANK_MS as f64 <= QUEUE_MS);
+    assert!(SILENT_BANK_MS as f64 <= QUEUE_MS);
     // A backlog is observed over more than one batch.
-    assert!(2.0 * MAX_INTERVAL_MS <= MIN_OBSERVATION_MS);
-    // A prediction that is a quarter too low causes no late refusal.
-    assert!(PREDICTED_WAIT_FRACTION <= 0.75 * MAX_WAIT_FRACTION);
+    assert!(2.0 * MAX_INTERVAL_MS <= REVIEW_MS as f64);
+    // A prediction that is a third too low causes no late refusal.
+    assert!(MARGIN_FACTOR * PREDICTED_WAIT_FRACTION <= MAX_WAIT_FRACTION);
 };

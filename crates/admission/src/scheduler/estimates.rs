@@ -21,7 +21,9 @@ pub struct StageRate {
     busy_ms: f64,
     /// The sum of blocks times duration.
     weighted_duration_ms: f64,
-    peak_service_rate: f64,
+    pub(super) last_duration_ms: u64,
+    /// Without decay.
+    pub(super) total_block_count: u64,
     last_result_at: Timestamp,
 }
 
@@ -31,26 +33,27 @@ impl StageRate {
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.last_result_at, now));
         let [decay, slow_decay] = [SMOOTHING_MS, MEMORY_MS]
             .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
+        self.total_block_count += block_count;
+        self.last_duration_ms = duration_ms;
         let block_count = block_count as f64;
         self.block_count = decay * self.block_count + block_count;
         self.lasting_block_count = slow_decay * self.lasting_block_count + block_count;
         self.busy_ms = (decay * self.busy_ms + duration_ms.min(elapsed_ms) as f64).max(1.0);
         self.weighted_duration_ms =
             decay * self.weighted_duration_ms + block_count * duration_ms as f64;
-        self.peak_service_rate =
-            (slow_decay * self.peak_service_rate).max(self.block_count / self.busy_ms);
     }
 
     fn compute_weight(&self, time_constant_ms: f64, now: Timestamp) -> f64 {
         compute_decay(now.get_ms_since(self.last_result_at), time_constant_ms)
     }
 
-    pub(super) fn compute_recent_throughput(&self, now: Timestamp) -> f64 {
-        self.compute_weight(SMOOTHING_MS, now) * self.block_count / SMOOTHING_MS
-    }
-
     pub(super) fn compute_lasting_throughput(&self, now: Timestamp) -> f64 {
         self.compute_weight(MEMORY_MS, now) * self.lasting_block_count / MEMORY_MS
+    }
+
+    /// Returns the lasting throughput at the last result.
+    pub(super) fn get_last_throughput(&self) -> f64 {
+        self.lasting_block_count / MEMORY_MS
     }
 
     /// Returns the mean duration of the recent rows.
@@ -59,13 +62,9 @@ impl StageRate {
     }
 
     /// Returns the rate while the group had work. That is a lower bound on its capacity: idle time does not lower it,
-    /// and slow rows that finish together do not raise it. If the group `is_saturated`, its peak is outdated.
-    pub(super) fn compute_service_rate(&self, is_saturated: bool, now: Timestamp) -> f64 {
-        let rate = match is_saturated {
-            true => self.block_count / self.busy_ms.max(1.0),
-            false => self.peak_service_rate,
-        };
-        self.compute_weight(MEMORY_MS, now) * rate
+    /// and slow rows that finish together do not raise it.
+    pub(super) fn compute_service_rate(&self, now: Timestamp) -> f64 {
+        self.compute_weight(MEMORY_MS, now) * self.block_count / self.busy_ms.max(1.0)
     }
 }
 
@@ -103,6 +102,39 @@ impl RecentMinimum {
     }
 }
 
+/// A sum divided by its time, both with exponential decay.
+#[derive(Clone, Copy, Default)]
+pub struct RecentRate {
+    sum: f64,
+    duration_ms: f64,
+}
+
+impl RecentRate {
+    /// Starts as if `rate` had been observed for `duration_ms`.
+    pub fn new(rate: f64, duration_ms: u64) -> Self {
+        let duration_ms = duration_ms as f64;
+        Self {
+            sum: rate * duration_ms,
+            duration_ms,
+        }
+    }
+
+    pub fn advance_time(&mut self, elapsed_ms: u64, time_constant_ms: f64) {
+        let decay = compute_decay(elapsed_ms, time_constant_ms);
+        self.sum *= decay;
+        self.duration_ms = decay * self.duration_ms + (1.0 - decay) * time_constant_ms;
+    }
+
+    pub fn add_value(&mut self, value: f64) {
+        self.sum += value;
+    }
+
+    /// Returns the sum per millisecond.
+    pub fn get_rate(&self) -> f64 {
+        self.sum / self.duration_ms.max(1.0)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -112,7 +144,7 @@ mod tests {
         for duration_ms in [50, 2000] {
             let (mut rate, now) = (StageRate::default(), Timestamp(60_000));
             (0..8).for_each(|_| rate.record_result(100, duration_ms, now));
-            let compute_rate = |time| rate.compute_service_rate(false, time);
+            let compute_rate = |time| rate.compute_service_rate(time);
             assert_eq!(compute_rate(now), 800.0 / duration_ms as f64);
             assert_eq!(rate.compute_duration_ms(now), duration_ms as f64);
             assert!(compute_rate(now.add_ms(10_000)) < compute_rate(now) / 100.0);

@@ -1,17 +1,18 @@
 //! How many more rows the shard and each of its groups can take.
 //!
 //! Invariant: a group's rows in flight fit in its stock. By Little's law, those of a group and those of the shard
-//! also fit in a *window*: the measured rate times the base delay plus [`QUEUE_MS`]. The shard's window covers
-//! every shared resource, such as the agents, the leader, its links or a common host.
+//! also fit in a *window*: the measured rate times the target delay. The shard's window covers every shared
+//! resource, such as the agents, the leader, its links or a common host.
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::GroupId, time::Timestamp};
 
 use super::{
     constants::{
-        ASSUMED_GROUP_ROWS_PER_MS, INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_FSYNC_MS,
-        MAX_GROWTH_FACTOR, MAX_ROUND_TRIP_MS, QUEUE_MS, ROUND_TRIP_COUNT,
+        BASE_DELAY_FACTOR, FSYNC_COUNT, GENERATION_MS, GENERATION_STOCK_FRACTION,
+        INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,
     },
     estimates::StageRate,
+    pipeline::{Pipeline, compute_target_ms},
 };
 
 /// What the ledger knows of a group that is available, or expected to be so again soon.
@@ -36,48 +37,42 @@ pub struct GroupSupply {
 }
 
 impl GroupSupply {
+    /// Returns the fraction of the full stock that `block_count` blocks lack.
+    fn measure_shortfall(&self, block_count: u64) -> f64 {
+        (1.0 - block_count as f64 / self.peak_block_count.max(1) as f64).max(0.0)
+    }
+
     /// Returns whether the group has, or will have, `block_count` blocks.
     pub(super) fn can_supply(&self, block_count: u64) -> bool {
         self.stock_block_count >= block_count || self.production_blocks_per_second > 0
     }
 }
 
+/// What a longer delay is taken for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LoadState {
+    /// The shard has lately met this demand, so a delay is a passing fault or that of the network.
+    Steady,
+    /// It has not, so a delay is a queue.
+    Rising,
+    /// Rows have lately been refused for the backlog.
+    Overloaded,
+}
+
 /// The shortest recent times outside the groups.
 #[derive(Clone, Copy)]
 pub struct Delays {
-    /// Until a row is ready or suspended.
     pub collection_ms: f64,
-    /// Until it is ready.
-    pub vote_ms: f64,
     pub commit_ms: f64,
-}
-
-impl Delays {
-    /// A collection and a commit each take at least one round trip.
-    fn estimate_round_trip_ms(self) -> f64 {
-        self.collection_ms.min(self.commit_ms)
-    }
-
-    /// Returns the time that a row in flight spends in the network.
-    pub fn compute_network_ms(self) -> f64 {
-        ROUND_TRIP_COUNT * self.estimate_round_trip_ms().min(MAX_ROUND_TRIP_MS)
-    }
-
-    /// Returns the time for which an idle shard has a row in flight: the network's, and what the disks add to one
-    /// collection and two commits. A commit can wait for two fsyncs.
-    fn compute_base_ms(self) -> f64 {
-        let round_trip_ms = self.estimate_round_trip_ms();
-        self.compute_network_ms()
-            + (self.collection_ms - round_trip_ms).min(MAX_FSYNC_MS)
-            + 2.0 * (MARGIN_FACTOR * (self.commit_ms - round_trip_ms).min(MAX_FSYNC_MS))
-    }
+    /// The longest instead.
+    pub peak_commit_ms: f64,
 }
 
 /// A limit on the rows in flight.
 #[derive(Clone, Copy, Default)]
 pub struct Window {
     row_count: u64,
-    block_count: u64,
+    pub block_count: u64,
     /// This many rows fit whatever their size.
     min_row_count: f64,
     max_block_count: f64,
@@ -94,6 +89,20 @@ impl Window {
             || (self.block_count + block_count) as f64 <= self.max_block_count
     }
 
+    /// Returns the limit in rows of the mean size of those in flight.
+    pub fn estimate_max_rows(&self) -> f64 {
+        (self.max_block_count * self.row_count as f64 / self.block_count.max(1) as f64)
+            .max(self.min_row_count)
+    }
+
+    /// Returns the blocks that must finish before another row fits.
+    pub fn count_excess_blocks(&self) -> f64 {
+        match self.row_count as f64 <= self.min_row_count {
+            true => 0.0,
+            false => (self.block_count as f64 - self.max_block_count).max(0.0),
+        }
+    }
+
     /// Returns the used fraction.
     pub fn measure_usage(&self) -> f64 {
         (self.row_count as f64 / self.min_row_count)
@@ -106,24 +115,21 @@ impl Window {
 pub struct GroupLoad {
     pub supply: GroupSupply,
     pub window: Window,
-    free_block_count: u64,
-    /// The time from a lease's proposal until its result is certified.
-    lease_ms: f64,
+    pub free_block_count: u64,
+    /// The time that a row needs between its lease and its cut-off.
+    pub required_ms: f64,
+    /// The same with a margin, for a row that has no batch yet.
+    safe_ms: f64,
 }
 
 impl GroupLoad {
-    /// Returns the used fraction of the full stock.
-    pub fn measure_stock_usage(&self) -> f64 {
-        (1.0 - self.free_block_count as f64 / self.supply.peak_block_count.max(1) as f64).max(0.0)
-    }
-
     pub fn measure_utilization(&self) -> f64 {
         self.window.measure_usage().max(self.measure_stock_usage())
     }
 
-    /// Returns the time that a row needs between its lease and its cut-off. The margin grows with the load.
-    pub fn compute_required_ms(&self) -> f64 {
-        self.lease_ms * (1.0 + (MARGIN_FACTOR - 1.0) * self.window.measure_usage())
+    /// Returns the used fraction of the full stock.
+    pub fn measure_stock_usage(&self) -> f64 {
+        self.supply.measure_shortfall(self.free_block_count)
     }
 }
 
@@ -131,79 +137,102 @@ impl GroupLoad {
 pub struct ShardLoad {
     pub groups: Vec<GroupLoad>,
     pub window: Window,
+    pub state: LoadState,
     pub delays: Delays,
-    /// By how much the capacity may exceed the throughput. It falls to 1 as the shard builds a queue.
-    pub growth_factor: f64,
+    /// The blocks per millisecond that the groups have finished in the last seconds.
+    pub lasting_throughput: f64,
+    base_ms: f64,
+    /// The time that even the fastest recent rows took beyond the base delay.
+    pub queue_ms: f64,
+    /// The time that a row needs between the start of its collection and its cut-off, in any group.
+    required_ms: f64,
+}
+
+/// Returns what the generation of `supplies` may add to the delay of a lease.
+pub fn estimate_generation_ms(supplies: &[GroupSupply]) -> f64 {
+    let shortfalls =
+        (supplies.iter()).map(|supply| supply.measure_shortfall(supply.stock_block_count));
+    let shortfall = shortfalls.sum::<f64>() / supplies.len().max(1) as f64;
+    GENERATION_MS * (shortfall / GENERATION_STOCK_FRACTION).min(1.0)
+}
+
+/// Returns `delay_ms`, with a margin on the part that is a queue.
+fn add_margin(delay_ms: f64, base_ms: f64) -> f64 {
+    delay_ms + (MARGIN_FACTOR - 1.0) * (delay_ms - base_ms).max(0.0)
 }
 
 impl ShardLoad {
-    /// The network time beyond `unloaded_network_ms` may be a queue, and so replaces up to two thirds of [`QUEUE_MS`].
     pub fn new(
         supplies: &[GroupSupply],
+        pipeline: &Pipeline,
+        state: LoadState,
         delays: Delays,
-        unloaded_network_ms: f64,
-        is_overloaded: bool,
         now: Timestamp,
     ) -> Self {
-        let queue_ms = (QUEUE_MS + unloaded_network_ms - delays.compute_network_ms()).max(0.0);
-        let target_ms = delays.compute_base_ms() + queue_ms.max(QUEUE_MS / 3.0);
-        let assumed_network_ms = if is_overloaded {
-            0.0
-        } else {
-            unloaded_network_ms
+        let base_ms = pipeline.get_base_delay_ms(now);
+        let delay_ms = pipeline.measure_delay_ms(now);
+        let extra_ms = match state {
+            LoadState::Steady => delays.collection_ms + FSYNC_COUNT * delays.commit_ms,
+            LoadState::Rising => 0.0,
+            // The window need not grow.
+            LoadState::Overloaded => (MARGIN_FACTOR - BASE_DELAY_FACTOR) * base_ms,
         };
-        let unloaded_ms =
-            delays.compute_base_ms() - delays.compute_network_ms() + unloaded_network_ms;
-        let assumed_row_count =
-            (INITIAL_GROUP_ROW_COUNT + ASSUMED_GROUP_ROWS_PER_MS * assumed_network_ms).floor();
-        let outside_ms = delays.collection_ms + delays.commit_ms;
+        let target_ms =
+            (compute_target_ms(base_ms) + extra_ms + pipeline.generation_ms).min(MAX_TARGET_MS);
+        // On a full link, the certification and the callback each wait as long as a commit.
+        let delivery_ms = match state {
+            LoadState::Steady => 0.0,
+            _ => 2.0 * (delays.peak_commit_ms - delays.commit_ms).max(0.0),
+        };
         let build_group = |&supply: &GroupSupply| {
             let duration_ms = supply.rate.compute_duration_ms(now);
-            let has_queue = outside_ms + duration_ms > unloaded_ms + QUEUE_MS / 2.0;
+            let safe_ms =
+                add_margin(duration_ms, base_ms) + MARGIN_FACTOR * delays.commit_ms + delivery_ms;
             GroupLoad {
                 supply,
                 window: Window {
                     row_count: supply.leased_row_count,
                     block_count: supply.leased_block_count,
-                    min_row_count: if has_queue { 1.0 } else { assumed_row_count },
-                    max_block_count: target_ms
-                        * (supply.rate)
-                            .compute_service_rate(outside_ms + duration_ms > target_ms, now),
+                    min_row_count: match duration_ms > target_ms || state == LoadState::Overloaded {
+                        true => 1.0,
+                        false => INITIAL_GROUP_ROW_COUNT,
+                    },
+                    max_block_count: target_ms * supply.rate.compute_service_rate(now),
                 },
                 free_block_count: supply.stock_block_count,
-                lease_ms: duration_ms.min(target_ms) + MARGIN_FACTOR * delays.commit_ms,
+                safe_ms,
+                // Discarding a collected row wastes its banks' work, and a stall says nothing of the next lease.
+                required_ms: match state {
+                    LoadState::Overloaded => safe_ms,
+                    _ => duration_ms.min(target_ms) + MARGIN_FACTOR * delays.commit_ms,
+                },
             }
         };
-        let groups = Vec::from_iter(supplies.iter().map(build_group));
-        let sum_values =
-            |get_value: &dyn Fn(&GroupLoad) -> f64| groups.iter().map(get_value).sum::<f64>();
-        let mut throughput = sum_values(&|group| group.supply.rate.compute_recent_throughput(now));
-        if outside_ms < target_ms / 2.0 {
-            throughput = throughput.max(sum_values(&|group| {
-                group.supply.rate.compute_lasting_throughput(now)
-            }));
-        }
-        let in_flight_ms = outside_ms
-            + sum_values(&|group| group.supply.rate.compute_duration_ms(now))
-                / groups.len().max(1) as f64;
-        let spare_fraction = if is_overloaded {
-            0.0
-        } else {
-            (1.0 - (in_flight_ms - unloaded_ms) / QUEUE_MS).clamp(0.0, 1.0)
-        };
-        let growth_factor = 1.0 + spare_fraction * (MAX_GROWTH_FACTOR - 1.0);
+        let lasting_throughput = (supplies.iter())
+            .map(|supply| supply.rate.compute_lasting_throughput(now))
+            .sum();
         let mut window = Window {
-            min_row_count: sum_values(&|group| group.window.min_row_count),
-            max_block_count: growth_factor * throughput * target_ms,
+            min_row_count: INITIAL_GROUP_ROW_COUNT * supplies.len() as f64,
+            max_block_count: target_ms * pipeline.measure_throughput(now),
             ..Window::default()
         };
+        if state == LoadState::Steady {
+            window.max_block_count =
+                (window.max_block_count).max(STALL_MS.max(target_ms) * lasting_throughput);
+        } else if delay_ms > target_ms || state == LoadState::Overloaded {
+            window.min_row_count = 1.0;
+        }
         (supplies.iter())
             .for_each(|supply| window.add_rows(supply.leased_row_count, supply.leased_block_count));
         Self {
-            groups,
+            groups: supplies.iter().map(build_group).collect(),
             window,
+            state,
             delays,
-            growth_factor,
+            lasting_throughput,
+            base_ms,
+            queue_ms: (pipeline.get_recent_delay_ms(now) - base_ms).max(0.0),
+            required_ms: add_margin(delay_ms, base_ms) + delays.commit_ms + delivery_ms,
         }
     }
 
@@ -212,8 +241,7 @@ impl ShardLoad {
         group.supply.is_available
             && block_count <= group.free_block_count
             && group.window.can_take_rows(row_count, block_count)
-            && (self.window.can_take_rows(row_count, block_count)
-                || group.window.row_count + row_count == 1)
+            && self.window.can_take_rows(row_count, block_count)
     }
 
     /// Returns the size of the largest batch that leaves neither the group, its generation nor the shard idle.
@@ -223,9 +251,19 @@ impl ShardLoad {
             (fraction * window.max_block_count / row_block_count).max(window.min_row_count)
         };
         let row_count = (0.75 * group.supply.peak_block_count as f64 / row_block_count)
-            .min(count_rows(&group.window, 0.75))
+            .min(count_rows(&group.window, 0.9))
             .min(count_rows(&self.window, 0.5));
         (row_count as u64).clamp(1, MAX_ROW_COUNT as u64)
+    }
+
+    pub fn count_free_blocks(&self) -> u64 {
+        (self.groups.iter()).fold(0, |sum, group| sum.saturating_add(group.free_block_count))
+    }
+
+    /// Returns the mean of the groups' used fractions of their stocks.
+    pub fn measure_stock_usage(&self) -> f64 {
+        let usages = self.groups.iter().map(GroupLoad::measure_stock_usage);
+        usages.sum::<f64>() / self.groups.len().max(1) as f64
     }
 
     pub fn add_rows(&mut self, group_index: usize, row_count: u64, block_count: u64) {
@@ -237,8 +275,12 @@ impl ShardLoad {
 
     /// Returns the time that a row needs between the start of its collection for a group and its cut-off.
     pub fn compute_required_ms(&self, group_index: usize) -> f64 {
-        let collection_ms = self.delays.vote_ms.min(MAX_FSYNC_MS + QUEUE_MS);
-        let margin_factor = 1.0 + (MARGIN_FACTOR - 1.0) / 2.0 * self.window.measure_usage();
-        margin_factor * (collection_ms + self.groups[group_index].compute_required_ms())
+        // Only a result corrects an outdated delay, so an idle shard takes a row that may have a chance.
+        if self.window.row_count == 0 {
+            return self.base_ms;
+        }
+        // A longer collection is that of suspended rows, whose bank may since be known to be down.
+        let outside_ms = self.delays.collection_ms.min(QUEUE_MS) + self.delays.commit_ms;
+        (self.required_ms).max(self.groups[group_index].safe_ms + outside_ms)
     }
 }

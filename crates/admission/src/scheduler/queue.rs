@@ -1,22 +1,27 @@
 //! The rows that wait for a batch.
 //!
 //! Invariant: classes are served in their order. Among new rows, the bank with the lowest recent usage goes
-//! first, which gives max-min fair rates. Within a flow the earliest cut-off goes first.
+//! first, which gives max-min fair rates. Within a flow the earliest cut-off goes first. A row that has waited
+//! longer than predicted yields only to the banks within their share, so a wrong prediction costs no late refusal.
 
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, VecDeque},
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, time::Timestamp};
 
 use super::{
     constants::{
-        FULL_SHARE_MS, MAX_WAIT_FRACTION, MEMORY_MS, MIN_BANK_QUEUE_LENGTH, MIN_SHARE_MS,
-        OVERLOAD_WAIT_FRACTION, PREDICTED_WAIT_FRACTION, SMALL_BANK_QUEUE_LENGTH, SMOOTHING_MS,
+        FAIR_WAIT_FRACTION, FULL_SHARE_MS, LATE_REVIEW_AGES_MS, MARGIN_FACTOR, MAX_WAIT_FRACTION,
+        MEMORY_MS, MIN_BANK_QUEUE_LENGTH, MIN_SHARE_MS, OVERDUE_WAIT_FRACTION,
+        OVERLOAD_WAIT_FRACTION, PREDICTED_WAIT_FRACTION, PRIORITY_SHARES, REFUSAL_SMOOTHING_MS,
+        REVIEW_MS, SMALL_BANK_QUEUE_LENGTH, SMALL_BANK_SHARES, SMOOTHING_MS,
+        UNREFUSED_WAIT_FRACTION,
     },
     estimates::compute_decay,
+    forecast::Forecast,
 };
+
+/// A bank whose `overload_fraction` is below this has had no refusal for some seconds.
+const MIN_OVERLOAD_FRACTION: f64 = 0.01;
 
 /// A row's priority, the highest first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +54,17 @@ pub struct QueuedRow<K> {
     pub key: K,
     pub demand: RowDemand,
     pub queued_at: Timestamp,
+}
+
+/// What the review of a queued row assumes.
+#[derive(Clone, Copy)]
+pub struct Outlook {
+    pub forecast: Forecast,
+    /// The time that a row needs after its wait.
+    pub required_ms: f64,
+    /// The blocks in flight beyond the shard's window.
+    pub excess_block_count: f64,
+    pub is_overloaded: bool,
 }
 
 impl<K> QueuedRow<K> {
@@ -84,6 +100,8 @@ struct Flow<K> {
     /// `usage` and `arrivals`, averaged over [`MEMORY_MS`].
     lasting_usage: f64,
     lasting_arrivals: f64,
+    /// What it offers, in equal shares of what is served. It is infinite during a burst.
+    demand_shares: f64,
     /// The recently refused rows, with the same decay.
     refusals: f64,
     /// The recent fraction of time with refusals.
@@ -101,6 +119,11 @@ impl<K: Copy + Ord> Flow<K> {
             .map_or(Timestamp(0), |row| row.demand.cutoff)
     }
 
+    /// Returns the blocks of the first `row_count` rows, at the flow's mean size.
+    fn estimate_blocks(&self, row_count: usize) -> f64 {
+        self.queued_block_count as f64 * row_count as f64 / self.rows.len().max(1) as f64
+    }
+
     fn remove_at(&mut self, index: usize) -> Option<QueuedRow<K>> {
         let row = self.rows.remove(index)?;
         self.queued_block_count -= row.demand.block_count;
@@ -108,32 +131,49 @@ impl<K: Copy + Ord> Flow<K> {
     }
 }
 
+/// What the order of the flows depends on.
+#[derive(Clone, Copy, Default)]
+struct Ranking {
+    now: Timestamp,
+    /// The time that a row needs after its wait.
+    required_ms: f64,
+    has_overdue_row: bool,
+}
+
+impl Ranking {
+    /// Returns whether the first row of `flow` has waited for longer than a review allows.
+    fn is_overdue<K>(&self, flow: &Flow<K>) -> bool {
+        flow.rows.front().is_some_and(|row| {
+            let spare_ms = row.demand.cutoff.get_ms_since(row.queued_at) as f64 - self.required_ms;
+            self.now.get_ms_since(row.queued_at) as f64 > OVERDUE_WAIT_FRACTION * spare_ms
+        })
+    }
+
+    /// Returns the sort key of a flow. The bits of non-negative floats have the order of their values.
+    fn rank_flow<K: Copy + Ord>(&self, id: &FlowId, flow: &Flow<K>) -> impl Ord + use<K> {
+        let cutoff = flow.get_first_cutoff();
+        let usage = flow.usage / compute_share(cutoff, self.now);
+        let (tier, usage) = match self.has_overdue_row {
+            true if flow.demand_shares < PRIORITY_SHARES => (0, usage),
+            true if self.is_overdue(flow) => (1, 0.0),
+            _ => (2, usage),
+        };
+        (id.0, tier, usage.to_bits(), cutoff)
+    }
+}
+
 pub struct FairQueue<K> {
     flows: BTreeMap<FlowId, Flow<K>>,
-    now: Timestamp,
+    ranking: Ranking,
 }
 
 impl<K> Default for FairQueue<K> {
     fn default() -> Self {
         Self {
             flows: BTreeMap::new(),
-            now: Timestamp::default(),
+            ranking: Ranking::default(),
         }
     }
-}
-
-/// Returns the sort key of a flow. The bits of non-negative floats have the order of their values.
-fn rank_flow<K: Copy + Ord>(
-    id: &FlowId,
-    flow: &Flow<K>,
-    now: Timestamp,
-) -> (RowClass, u64, Timestamp) {
-    let cutoff = flow.get_first_cutoff();
-    (
-        id.0,
-        (flow.usage / compute_share(cutoff, now)).to_bits(),
-        cutoff,
-    )
 }
 
 /// Returns the fraction of a full share that a flow gets whose first row has `cutoff`.
@@ -143,18 +183,41 @@ fn compute_share(cutoff: Timestamp, now: Timestamp) -> f64 {
 
 impl<K: Copy + Ord> FairQueue<K> {
     pub fn advance_time(&mut self, now: Timestamp) {
-        let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.now, now));
-        let [decay, slow_decay] = [SMOOTHING_MS, MEMORY_MS]
+        let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.ranking.now, now));
+        let [decay, slow_decay, lasting_decay] = [SMOOTHING_MS, REFUSAL_SMOOTHING_MS, MEMORY_MS]
             .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
         self.flows.retain(|_, flow| {
             (flow.usage, flow.arrivals) = (decay * flow.usage, decay * flow.arrivals);
-            flow.lasting_usage += (1.0 - slow_decay) * (flow.usage - flow.lasting_usage);
-            flow.lasting_arrivals += (1.0 - slow_decay) * (flow.arrivals - flow.lasting_arrivals);
+            flow.lasting_usage += (1.0 - lasting_decay) * (flow.usage - flow.lasting_usage);
+            flow.lasting_arrivals +=
+                (1.0 - lasting_decay) * (flow.arrivals - flow.lasting_arrivals);
             flow.refusals *= decay;
             flow.overload_fraction =
                 slow_decay * flow.overload_fraction + (1.0 - slow_decay) * flow.refusals.min(1.0);
             !flow.rows.is_empty() || flow.usage + flow.arrivals >= 1.0
         });
+        let compute_mean = |get_value: fn(&Flow<K>) -> f64| {
+            self.flows.values().map(get_value).sum::<f64>() / self.flows.len() as f64
+        };
+        let max_arrivals = compute_mean(|flow| flow.arrivals);
+        let share = compute_mean(|flow| flow.lasting_usage);
+        self.ranking.has_overdue_row = false;
+        for flow in self.flows.values_mut() {
+            flow.demand_shares = match flow.arrivals < max_arrivals {
+                true => flow.lasting_arrivals / share,
+                false => f64::INFINITY,
+            };
+            self.ranking.has_overdue_row |= self.ranking.is_overdue(flow);
+        }
+    }
+
+    /// Sets the time that a row needs after its wait.
+    pub fn set_required_ms(&mut self, required_ms: f64) {
+        self.ranking.required_ms = required_ms;
+    }
+
+    pub fn record_refusal(&mut self, demand: &RowDemand) {
+        (self.flows.entry(get_flow_id(demand))).and_modify(|flow| flow.refusals += 1.0);
     }
 
     pub fn insert_row(&mut self, row: QueuedRow<K>) {
@@ -165,6 +228,7 @@ impl<K: Copy + Ord> FairQueue<K> {
             arrivals: 0.0,
             lasting_usage: 0.0,
             lasting_arrivals: 0.0,
+            demand_shares: f64::INFINITY,
             refusals: 0.0,
             overload_fraction: 0.0,
         });
@@ -206,7 +270,7 @@ impl<K: Copy + Ord> FairQueue<K> {
     /// in their permitted groups, and each bank's first.
     pub fn list_leading_rows(&self) -> Vec<QueuedRow<K>> {
         let mut flows = Vec::from_iter(self.flows.iter().filter(|(_, flow)| !flow.rows.is_empty()));
-        flows.sort_by_key(|(id, flow)| rank_flow(id, flow, self.now));
+        flows.sort_by_cached_key(|(id, flow)| self.ranking.rank_flow(id, flow));
         let rows = flows
             .into_iter()
             .flat_map(|((_, bank), flow)| flow.rows.iter().take(bank.map_or(usize::MAX, |_| 1)));
@@ -228,7 +292,7 @@ impl<K: Copy + Ord> FairQueue<K> {
         let mut rows = Vec::new();
         while rows.len() < MAX_ROW_COUNT
             && let Some(flow_index) = (0..flows.len())
-                .min_by_key(|&index| rank_flow(flows[index].0, flows[index].1, self.now))
+                .min_by_key(|&index| self.ranking.rank_flow(flows[index].0, flows[index].1))
         {
             let ((_, bank), flow) = &mut flows[flow_index];
             let scanned_count = bank.map_or(usize::MAX, |_| MAX_ROW_COUNT);
@@ -246,59 +310,71 @@ impl<K: Copy + Ord> FairQueue<K> {
         rows
     }
 
-    /// Returns whether `flow` offers less than any flow gets that is being refused, and less than they all offer.
-    fn is_within_share(&self, flow: &Flow<K>) -> bool {
-        let mut refused_flows = (self.flows.values())
-            .filter(|other| other.overload_fraction > flow.overload_fraction)
-            .peekable();
-        let mean_arrivals =
-            self.flows.values().map(|flow| flow.arrivals).sum::<f64>() / self.flows.len() as f64;
-        refused_flows.peek().is_some()
-            && flow.arrivals < mean_arrivals
-            && refused_flows.all(|other| flow.lasting_arrivals < other.lasting_usage)
+    /// Iterates over each bank's new row with the latest cut-off.
+    pub fn list_last_keys(&self) -> impl Iterator<Item = K> {
+        let flows = self.flows.range((RowClass::New, None)..);
+        flows.filter_map(|(_, flow)| Some(flow.rows.back()?.key))
     }
 
-    /// Returns false if the row `key` is predicted to wait for too much of its `slack_ms`, if the other flows
-    /// keep their arrival rates. `predict_supply` returns the blocks that leave the queue in a given time.
-    pub fn review_row(
-        &mut self,
-        key: K,
-        demand: &RowDemand,
-        slack_ms: f64,
-        predict_supply: impl Fn(f64) -> f64,
-    ) -> bool {
-        let own_id = get_flow_id(demand);
-        let Some((own_flow, Ok(index))) =
-            (self.flows.get(&own_id)).map(|flow| (flow, flow.find_index(key, demand)))
-        else {
-            return true;
-        };
-        if (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - own_flow.overload_fraction) || index == 0
+    /// Returns the row with the latest cut-off in the flow of `demand`.
+    pub fn get_last_key(&self, demand: &RowDemand) -> Option<K> {
+        Some(self.flows.get(&get_flow_id(demand))?.rows.back()?.key)
+    }
+
+    /// Returns whether the new `row` may stay, since either the fair order or that of the cut-offs serves it in time.
+    pub fn review_row(&self, row: &QueuedRow<K>, outlook: &Outlook) -> bool {
+        let (now, cutoff) = (self.ranking.now, row.demand.cutoff);
+        let (flow, age_ms) = (
+            &self.flows[&get_flow_id(&row.demand)],
+            now.get_ms_since(row.queued_at),
+        );
+        let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
+        if (age_ms > REVIEW_MS && !LATE_REVIEW_AGES_MS.contains(&age_ms))
+            || index == 0
+            || (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - flow.overload_fraction)
+            || (index < SMALL_BANK_QUEUE_LENGTH && flow.demand_shares < SMALL_BANK_SHARES)
         {
             return true;
         }
-        if index < SMALL_BANK_QUEUE_LENGTH && self.is_within_share(own_flow) {
+        let spare_ms = cutoff.get_ms_since(now) as f64 - outlook.required_ms;
+        let wait_ms = spare_ms
+            * (FAIR_WAIT_FRACTION
+                - flow.overload_fraction * (FAIR_WAIT_FRACTION - OVERLOAD_WAIT_FRACTION));
+        if self.predict_fair_blocks(flow.estimate_blocks(index + 1), cutoff, wait_ms)
+            <= outlook.forecast.count_blocks(wait_ms)
+        {
             return true;
         }
-        let wait_ms = slack_ms
-            * (PREDICTED_WAIT_FRACTION
-                - own_flow.overload_fraction * (PREDICTED_WAIT_FRACTION - OVERLOAD_WAIT_FRACTION));
-        let own_block_count =
-            own_flow.queued_block_count as f64 * (index + 1) as f64 / own_flow.rows.len() as f64;
-        let own_share = compute_share(demand.cutoff, self.now);
-        let predict_blocks = |(id, flow): (&FlowId, &Flow<K>)| match id.0.cmp(&own_id.0) {
-            Ordering::Less => flow.queued_block_count as f64,
-            Ordering::Equal => {
-                (flow.queued_block_count as f64 + flow.arrivals * wait_ms / SMOOTHING_MS).min(
-                    own_block_count
-                        * (compute_share(flow.get_first_cutoff(), self.now) / own_share).min(1.0),
-                )
-            }
-            Ordering::Greater => 0.0,
+        let fraction = if age_ms > REVIEW_MS {
+            // It has no chance even if the forecast is too low.
+            MARGIN_FACTOR
+        } else if !outlook.is_overloaded {
+            PREDICTED_WAIT_FRACTION
+        } else if flow.overload_fraction < MIN_OVERLOAD_FRACTION {
+            UNREFUSED_WAIT_FRACTION
+        } else {
+            return false;
         };
-        let is_in_time =
-            self.flows.iter().map(predict_blocks).sum::<f64>() <= predict_supply(wait_ms);
-        (self.flows.entry(own_id)).and_modify(|flow| flow.refusals += f64::from(!is_in_time));
-        is_in_time
+        let count_earlier_blocks = |flow: &Flow<K>| {
+            flow.estimate_blocks((flow.rows).partition_point(|other| other.demand.cutoff <= cutoff))
+        };
+        outlook.excess_block_count + self.flows.values().map(count_earlier_blocks).sum::<f64>()
+            <= outlook.forecast.count_blocks(fraction * spare_ms)
+    }
+
+    /// Returns the blocks that the fair order serves until a bank has had `own_block_count`, the last of which
+    /// have `cutoff`. The other banks keep their arrival rates for `wait_ms`.
+    fn predict_fair_blocks(&self, own_block_count: f64, cutoff: Timestamp, wait_ms: f64) -> f64 {
+        let now = self.ranking.now;
+        let predict_blocks = |(&(class, _), flow): (&FlowId, &Flow<K>)| {
+            let queued_count = flow.queued_block_count as f64;
+            if class != RowClass::New {
+                return queued_count;
+            }
+            let weight = compute_share(flow.get_first_cutoff(), now) / compute_share(cutoff, now);
+            (queued_count + flow.arrivals * wait_ms.max(0.0) / SMOOTHING_MS)
+                .min(own_block_count * weight.min(1.0))
+        };
+        self.flows.iter().map(predict_blocks).sum()
     }
 }

@@ -30,6 +30,8 @@ pub enum Stage {
     /// It holds no capacity.
     Suspended(Batch),
     Ready(Batch),
+    /// It is ready after a suspension, and needs room again.
+    Resumed(Batch),
 }
 
 /// The rows that will need a lease of one group.
@@ -63,7 +65,7 @@ impl<K> Default for PendingRows<K> {
 impl<K: Copy + Ord> PendingRows<K> {
     fn update_sums(&mut self, demand: &RowDemand, stage: Stage, apply: fn(&mut u64, u64)) {
         apply(self.bank_row_counts.entry(demand.bank).or_default(), 1);
-        if let Stage::Collecting(batch) | Stage::Ready(batch) = stage {
+        if let Stage::Collecting(batch) | Stage::Ready(batch) | Stage::Resumed(batch) = stage {
             let reservation = self.reservations.entry(batch.group).or_default();
             apply(&mut reservation.row_count, 1);
             apply(&mut reservation.block_count, demand.block_count);
@@ -81,7 +83,9 @@ impl<K: Copy + Ord> PendingRows<K> {
                 demand,
                 queued_at,
             }),
-            Stage::Ready(_) => _ = self.ready_keys.insert(rank_ready_row(key, &demand)),
+            Stage::Ready(_) | Stage::Resumed(_) => {
+                _ = self.ready_keys.insert(rank_ready_row(key, &demand))
+            }
             Stage::Collecting(_) | Stage::Suspended(_) => {}
         }
     }
@@ -98,15 +102,30 @@ impl<K: Copy + Ord> PendingRows<K> {
         self.stages.get(&key).copied()
     }
 
+    /// Returns the row `key` if it waits for its first batch.
+    pub fn get_new_row(&self, key: K) -> Option<QueuedRow<K>> {
+        match self.get_row(key)? {
+            (demand, Stage::QueuedSince(queued_at)) if demand.class == RowClass::New => {
+                Some(QueuedRow {
+                    key,
+                    demand,
+                    queued_at,
+                })
+            }
+            _ => None,
+        }
+    }
+
     pub fn has_memory(&self, bank: BankId) -> bool {
         let bank_row_count = self.bank_row_counts.get(&bank).copied().unwrap_or(0);
         bank_row_count as usize + self.stages.len() < MAX_PENDING_ROW_COUNT
     }
 
-    /// Iterates over the ready rows in the order of their leases.
-    pub fn list_ready_rows(&self) -> impl Iterator<Item = (K, RowDemand, Batch)> {
+    /// Iterates over the ready rows in the order of their leases, each with whether it was suspended.
+    pub fn list_ready_rows(&self) -> impl Iterator<Item = (K, RowDemand, Batch, bool)> {
         (self.ready_keys.iter()).filter_map(|&(_, _, key)| match self.get_row(key)? {
-            (demand, Stage::Ready(batch)) => Some((key, demand, batch)),
+            (demand, Stage::Ready(batch)) => Some((key, demand, batch, false)),
+            (demand, Stage::Resumed(batch)) => Some((key, demand, batch, true)),
             _ => None,
         })
     }

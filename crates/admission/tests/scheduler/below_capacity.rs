@@ -5,7 +5,9 @@ use crate::{
     *,
 };
 
-const FAULTS: [Fault; 9] = [
+const FAULTS: [Fault; 11] = [
+    Fault::Failover(1300),
+    Fault::Stall(1300),
     Fault::Failover(500),
     Fault::Stall(500),
     Fault::PausedGroup(1000),
@@ -17,7 +19,7 @@ const FAULTS: [Fault; 9] = [
     Fault::DeadBank,
 ];
 
-pub fn check_faults(scenario: &Scenario, round_trips_ms: &[u64], faults: &[Fault]) {
+fn check_faults(scenario: &Scenario, round_trips_ms: &[u64], faults: &[Fault]) {
     let mut requirements = Requirements::default();
     for &round_trip_ms in round_trips_ms {
         for &fault in faults {
@@ -36,11 +38,7 @@ pub fn check_faults(scenario: &Scenario, round_trips_ms: &[u64], faults: &[Fault
 }
 
 /// Returns 15 s of `jobs_per_second` from a cold start.
-pub fn build_short_scenario(
-    bottleneck: Bottleneck,
-    capacity: f64,
-    jobs_per_second: f64,
-) -> Scenario {
+fn build_short_scenario(bottleneck: Bottleneck, capacity: f64, jobs_per_second: f64) -> Scenario {
     Scenario {
         bottleneck,
         capacity,
@@ -56,14 +54,13 @@ pub fn build_short_scenario(
 #[test]
 fn shared_host_refuses_nothing_at_the_peak() {
     let scenario = build_short_scenario(Bottleneck::SharedHost, CAPACITY, PEAK_RATE);
-    check_faults(&scenario, &[5, 35], &FAULTS);
-    check_faults(&scenario, &[75], &FAULTS[..6]);
+    check_faults(&scenario, &[5, 35, 75], &FAULTS);
 }
 
 #[test]
 fn fast_shard_refuses_nothing_at_half_of_its_capacity() {
     let scenario = build_short_scenario(Bottleneck::Triples, HIGH_CAPACITY, HIGH_CAPACITY / 2.0);
-    check_faults(&scenario, &[5, 35], &FAULTS);
+    check_faults(&scenario, &[5, 35, 75], &FAULTS);
 }
 
 #[test]
@@ -71,7 +68,7 @@ fn fast_shard_refuses_nothing_after_a_long_stall_at_the_peak() {
     let scenario = build_short_scenario(Bottleneck::Workers, HIGH_CAPACITY, PEAK_RATE);
     check_faults(
         &scenario,
-        &[5],
+        &[5, 20],
         &[Fault::Failover(1300), Fault::Stall(1300), Fault::DeadBank],
     );
 }
@@ -85,10 +82,6 @@ fn nothing_is_refused_near_the_capacity() {
             (0.9, Some(Fault::LostGroup(500))),
             (0.75, Some(Fault::DeadBank)),
         ] {
-            // An open bug.
-            if (bottleneck, fault) == (Bottleneck::Workers, Some(Fault::DeadBank)) {
-                continue;
-            }
             let jobs = run_scenario(&Scenario {
                 fault: fault.map(|fault| (5000, fault)),
                 ..build_short_scenario(bottleneck, HIGH_CAPACITY, fraction * HIGH_CAPACITY)
@@ -156,10 +149,11 @@ fn idle_shard_serves_a_burst_that_fits_in_its_timeout() {
         (48, 1500, 12),
         (60, 2000, 35),
         (180, 3000, 5),
+        (100, 3000, 60),
     ]);
 }
 
-pub fn check_idle_bursts(bursts: &[(usize, u64, u64)]) {
+fn check_idle_bursts(bursts: &[(usize, u64, u64)]) {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {
         for &(job_count, timeout_ms, round_trip_ms) in bursts {

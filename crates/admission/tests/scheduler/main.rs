@@ -3,12 +3,13 @@
 
 mod below_capacity;
 mod decisions;
-mod known_bugs;
+mod known_misses;
 mod model;
 mod overload;
 
 use std::ops::Range;
 
+use self::known_misses::KNOWN_MISSES;
 use self::model::{Bottleneck, Job, Load, Outcome, Scenario};
 
 const DURATION_MS: u64 = 30_000;
@@ -24,8 +25,6 @@ const BOTTLENECKS: [Bottleneck; 5] = [
     Bottleneck::LeaderLink,
     Bottleneck::SharedHost,
 ];
-const GROUP_BOTTLENECKS: &[Bottleneck] = BOTTLENECKS.split_at(2).0;
-const SHARED_BOTTLENECKS: &[Bottleneck] = BOTTLENECKS.split_at(2).1;
 
 fn build_load(jobs_per_second: f64, timeout_ms: u64) -> Load {
     Load {
@@ -102,6 +101,10 @@ fn summarize_jobs<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) -> Summary {
     }
 }
 
+fn compute_percent(count: usize, total_count: usize) -> f64 {
+    100.0 * count as f64 / total_count.max(1) as f64
+}
+
 /// Collects the unmet requirements of many runs, and fails with all of them when it is dropped.
 #[derive(Default)]
 struct Requirements {
@@ -109,19 +112,26 @@ struct Requirements {
 }
 
 impl Requirements {
-    fn require(&mut self, is_met: bool, description: String) {
-        if !is_met {
-            self.misses.push(description);
+    /// Requires `value` to be at most `limit`. A known miss must still miss, and stay within its recorded size.
+    fn require_at_most(&mut self, name: String, value: f64, limit: f64) {
+        let known_size = KNOWN_MISSES.iter().find(|miss| miss.0 == name);
+        let is_expected = match known_size {
+            Some(&(_, size)) => limit < value && value <= size,
+            None => value <= limit,
+        };
+        if !is_expected {
+            (self.misses).push(format!("{name} is {value:.2}, and the limit is {limit}"));
         }
     }
 
     fn require_all_on_time<'a>(&mut self, name: &str, jobs: impl Iterator<Item = &'a Job> + Clone) {
         let summary = summarize_jobs(jobs);
         println!("{name}: {summary:?}");
-        self.require(
-            summary.on_time_count == summary.offered_count,
-            format!("{name}: {summary:?}"),
+        let percent = compute_percent(
+            summary.offered_count - summary.on_time_count,
+            summary.offered_count,
         );
+        self.require_at_most(format!("{name}: percent refused or late"), percent, 0.0);
     }
 }
 

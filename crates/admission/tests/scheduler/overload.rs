@@ -1,16 +1,9 @@
 //! Above the capacity: goodput, deadlines, fair shares and early refusals.
 
 use crate::{
-    model::{
-        BANK_COUNT,
-        Bottleneck::{AgentCpu, LeaderLink, SharedHost, Triples, Workers},
-        Fault, run_scenario,
-    },
+    model::{BANK_COUNT, Fault, run_scenario},
     *,
 };
-
-/// The start of an overload, whose late refusals are an open bug.
-const ONSET_MS: u64 = 5000;
 
 /// Returns the banks whose offered jobs are at most half of the max-min fair share of `total_count`.
 fn list_light_banks(jobs: &[Job], total_count: f64) -> Vec<usize> {
@@ -25,15 +18,8 @@ fn list_light_banks(jobs: &[Job], total_count: f64) -> Vec<usize> {
         .collect()
 }
 
-/// Overloads a shard for [`DURATION_MS`], from idle or after 5 s at half of its capacity. It does not
-/// assert the requirements that `open_bugs` names.
-pub fn check_overload(
-    bottlenecks: &[Bottleneck],
-    capacity: f64,
-    round_trip_ms: u64,
-    pool_row_count: u64,
-    open_bugs: &[&str],
-) {
+/// Overloads a shard for [`DURATION_MS`], from idle or after 5 s at half of its capacity.
+fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
     let mut requirements = Requirements::default();
     let loads = [
         (2.0, 3000, 0),
@@ -42,7 +28,7 @@ pub fn check_overload(
         (4.0, 3000, 5000),
         (4.0, 60_000, 0),
     ];
-    for (bottleneck, (factor, timeout_ms, start_ms)) in bottlenecks
+    for (bottleneck, (factor, timeout_ms, start_ms)) in BOTTLENECKS
         .iter()
         .flat_map(|&bottleneck| loads.map(|load| (bottleneck, load)))
     {
@@ -72,10 +58,6 @@ pub fn check_overload(
             job.outcome == Outcome::OnTime && period_ms.contains(&(job.arrival_ms + job.latency_ms))
         };
         let goodput = jobs.iter().filter(is_good).count() as f64 / capacity_count;
-        let later_summary = summarize_jobs(
-            jobs.iter()
-                .filter(|job| job.arrival_ms >= start_ms + ONSET_MS),
-        );
         let light_banks = list_light_banks(&jobs, capacity_count);
         let light_jobs = jobs.iter().filter(|job| light_banks.contains(&job.bank));
         let lost_count = (light_jobs
@@ -83,83 +65,65 @@ pub fn check_overload(
             .filter(|job| job.outcome != Outcome::OnTime))
         .count();
         let run = format!(
-            "{bottleneck:?}, {round_trip_ms} ms, {factor} x {capacity:.0}/s from {start_ms} ms, timeout {timeout_ms} ms: \
-             goodput {goodput:.3}, light banks lose {lost_count}, {summary:?}"
+            "{bottleneck:?}, {round_trip_ms} ms, {factor} x {capacity:.0}/s from {start_ms} ms, timeout {timeout_ms} ms"
         );
-        println!("{run}");
-        for (name, is_met) in [
-            ("goodput", goodput >= 0.9),
+        println!("{run}: goodput {goodput:.3}, light banks lose {lost_count}, {summary:?}");
+        for (name, value, limit) in [
             (
-                "deadlines",
-                summary.late_count <= summary.on_time_count / 1000,
+                "percent of the capacity unused",
+                100.0 * (1.0 - goodput),
+                10.0,
             ),
             (
-                "discards",
-                summary.discarded_count <= summary.on_time_count / 100,
+                "percent late",
+                compute_percent(summary.late_count, summary.on_time_count),
+                0.1,
             ),
-            ("fair shares", lost_count <= light_jobs.count() / 100),
             (
-                "early refusals",
-                later_summary.refusal_latencies_ms[1] <= 300,
+                "percent discarded",
+                compute_percent(summary.discarded_count, summary.on_time_count),
+                1.0,
+            ),
+            (
+                "percent lost by light banks",
+                compute_percent(lost_count, light_jobs.count()),
+                1.0,
+            ),
+            (
+                "p99 of refusals",
+                summary.refusal_latencies_ms[1] as f64,
+                300.0,
             ),
         ] {
-            requirements.require(
-                is_met || open_bugs.contains(&name),
-                format!("{name}: {run}"),
-            );
+            requirements.require_at_most(format!("{run}: {name}"), value, limit);
         }
     }
 }
 
 #[test]
 fn overload_of_a_fast_shard_is_refused() {
-    check_overload(
-        &[Triples, Workers, AgentCpu, SharedHost],
-        HIGH_CAPACITY,
-        20,
-        190,
-        &[],
-    );
-    check_overload(&[LeaderLink], HIGH_CAPACITY, 20, 190, &["early refusals"]);
+    check_overload(HIGH_CAPACITY, 20, 190);
 }
 
 #[test]
 fn overload_of_a_shard_near_the_peak_is_refused() {
-    check_overload(&[Triples, Workers, AgentCpu], CAPACITY, 5, 64, &[]);
-    check_overload(&[SharedHost], CAPACITY, 5, 64, &["early refusals"]);
-    check_overload(
-        &[LeaderLink],
-        CAPACITY,
-        5,
-        64,
-        &["early refusals", "goodput"],
-    );
+    check_overload(CAPACITY, 5, 64);
 }
 
 #[test]
 fn overload_of_a_slow_shard_is_refused() {
-    check_overload(&BOTTLENECKS, CAPACITY / 5.0, 5, 64, &["early refusals"]);
+    check_overload(CAPACITY / 5.0, 5, 64);
 }
 
 #[test]
 fn overload_of_a_slow_shard_on_a_slow_network_is_refused() {
-    check_overload(
-        &[Triples, Workers, AgentCpu],
-        CAPACITY / 3.0,
-        35,
-        64,
-        &["early refusals"],
-    );
+    check_overload(CAPACITY / 3.0, 35, 64);
 }
 
 #[test]
 fn bursts_cost_only_their_banks_and_get_equal_rates() {
-    check_lasting_bursts(GROUP_BOTTLENECKS);
-}
-
-pub fn check_lasting_bursts(bottlenecks: &[Bottleneck]) {
     let mut requirements = Requirements::default();
-    for &bottleneck in bottlenecks {
+    for bottleneck in BOTTLENECKS {
         for (background_rate, timeout_ms) in [(250.0, 3000), (250.0, 60_000), (400.0, 3000)] {
             let mut loads = vec![build_load(background_rate, 3000)];
             loads.extend([(7, 3.0), (8, 1.0)].map(|(bank, factor)| {
@@ -181,20 +145,30 @@ pub fn check_lasting_bursts(bottlenecks: &[Bottleneck]) {
                 summarize_jobs(burst_jobs.clone().filter(|job| job.bank == bank)).on_time_count
             });
             let summary = summarize_jobs(jobs.iter());
-            requirements.require(
-                counts[0].abs_diff(counts[1]) < counts[0] / 20
-                    && summary.late_count == 0
-                    && summary.refusal_latencies_ms[1] <= 300,
-                format!("{name}: {counts:?}, {summary:?}"),
-            );
+            for (quantity, value, limit) in [
+                (
+                    "percent between the bursts",
+                    compute_percent(counts[0].abs_diff(counts[1]), counts[0]),
+                    5.0,
+                ),
+                ("late jobs", summary.late_count as f64, 0.0),
+                (
+                    "p99 of refusals",
+                    summary.refusal_latencies_ms[1] as f64,
+                    300.0,
+                ),
+            ] {
+                requirements.require_at_most(format!("{name}: {quantity}"), value, limit);
+            }
         }
     }
 }
 
 /// The work of three and a half seconds, or of ten, arrives within 10 ms.
-pub fn check_simultaneous_bursts(bottlenecks: &[Bottleneck], background_rates: &[f64]) {
+#[test]
+fn simultaneous_burst_is_served_as_far_as_its_timeout_allows() {
     let mut requirements = Requirements::default();
-    for &bottleneck in bottlenecks {
+    for bottleneck in BOTTLENECKS {
         for (bank_count, seconds, timeout_ms) in [
             (1, 3.5, 3000),
             (20, 3.5, 3000),
@@ -202,7 +176,7 @@ pub fn check_simultaneous_bursts(bottlenecks: &[Bottleneck], background_rates: &
             (20, 10.0, 3000),
             (20, 3.5, 60_000),
         ] {
-            for &background_rate in background_rates {
+            for background_rate in [1.0, CAPACITY / 2.0] {
                 let mut loads = vec![Load {
                     period_ms: 0..10_000,
                     ..build_load(background_rate, 3000)
@@ -222,39 +196,39 @@ pub fn check_simultaneous_bursts(bottlenecks: &[Bottleneck], background_rates: &
                         .filter(|job| (5000..6000).contains(&job.arrival_ms)),
                 );
                 let run = format!(
-                    "{bottleneck:?}, {bank_count} banks, {seconds} s, {timeout_ms} ms, {background_rate}/s: {summary:?}"
+                    "{bottleneck:?}, {bank_count} banks, {seconds} s, {timeout_ms} ms, {background_rate}/s"
                 );
-                println!("{run}");
-                requirements.require(
-                    summary.late_count == 0
-                        && first_second.on_time_count as f64 >= CAPACITY
-                        && (jobs.iter())
-                            .all(|job| job.timeout_ms == 3000 || job.outcome == Outcome::OnTime),
-                    run,
-                );
+                println!("{run}: {summary:?}");
+                let is_lost = |job: &&Job| job.timeout_ms > 3000 && job.outcome != Outcome::OnTime;
+                for (name, value) in [
+                    ("late jobs", summary.late_count as f64),
+                    (
+                        "jobs below one second's work",
+                        CAPACITY - first_second.on_time_count as f64,
+                    ),
+                    (
+                        "lost jobs with a long timeout",
+                        jobs.iter().filter(is_lost).count() as f64,
+                    ),
+                ] {
+                    requirements.require_at_most(format!("{run}: {name}"), value, 0.0);
+                }
             }
         }
     }
 }
 
-#[test]
-fn simultaneous_burst_is_served_as_far_as_its_timeout_allows() {
-    check_simultaneous_bursts(&BOTTLENECKS, &[1.0]);
-    check_simultaneous_bursts(GROUP_BOTTLENECKS, &[CAPACITY / 2.0]);
-}
-
 /// Requires that at most 1% of the admitted jobs of `scenario` are late.
-pub fn require_deadlines(requirements: &mut Requirements, scenario: &Scenario) {
+fn require_deadlines(requirements: &mut Requirements, scenario: &Scenario) {
     let summary = summarize_jobs(run_scenario(scenario).iter());
     let run = format!(
-        "{:?}, {}/s, {:?}: {summary:?}",
+        "{:?}, {}/s, {:?}",
         scenario.bottleneck, scenario.capacity, scenario.fault
     );
-    println!("{run}");
-    requirements.require(
-        summary.on_time_count > 50 && summary.late_count <= summary.on_time_count / 100,
-        run,
-    );
+    println!("{run}: {summary:?}");
+    assert!(summary.on_time_count > 50, "{run}");
+    let percent = compute_percent(summary.late_count, summary.on_time_count);
+    requirements.require_at_most(format!("{run}: percent late"), percent, 1.0);
 }
 
 #[test]
@@ -266,12 +240,6 @@ fn cold_shard_with_a_very_low_capacity_finishes_its_admitted_jobs() {
             (20, 70.0, 280.0, 35),
             (2, 4.0, 80.0, 5),
         ] {
-            // An open bug.
-            if [(LeaderLink, 4.0), (LeaderLink, 70.0), (AgentCpu, 70.0)]
-                .contains(&(bottleneck, capacity))
-            {
-                continue;
-            }
             let loads = vec![build_load(rate, 3000)];
             require_deadlines(
                 requirements,
@@ -297,10 +265,6 @@ fn admitted_jobs_survive_a_loss_of_capacity() {
                 period_ms: 0..end_ms,
                 ..build_load(rate, 3000)
             }];
-            // An open bug.
-            if factor == 5.0 && SHARED_BOTTLENECKS.contains(&bottleneck) {
-                continue;
-            }
             let fault = Some((5000, Fault::Slowdown(factor)));
             require_deadlines(
                 requirements,
@@ -341,4 +305,18 @@ fn small_bank_of_a_small_overloaded_shard_is_served() {
         summary.offered_count - summary.on_time_count <= summary.offered_count / 2000,
         "{summary:?}"
     );
+}
+
+#[test]
+fn first_refusals_of_an_overload_come_early() {
+    let loads = vec![Load {
+        period_ms: 0..10_000,
+        ..build_load(2.0 * CAPACITY, 3000)
+    }];
+    let jobs = run_scenario(&Scenario {
+        loads,
+        ..build_peak_scenario(5)
+    });
+    let summary = summarize_jobs(jobs.iter());
+    assert!(summary.refusal_latencies_ms[1] <= 300, "{summary:?}");
 }

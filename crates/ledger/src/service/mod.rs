@@ -472,7 +472,7 @@ impl Ledger {
         self.get_leader_time()
     }
 
-    /// No job waits for a few acknowledgements, or for the report of a group without jobs.
+    /// No job waits for a few acknowledgements, or for the report of an idle group with its full stock.
     fn select_urgency(&self, command: &Command) -> Urgency {
         let is_deferrable = match command {
             Command::AcknowledgeCallbacks { sequences, .. } => {
@@ -480,9 +480,7 @@ impl Ledger {
             }
             Command::DiscardCallbacks { .. } => true,
             Command::Report { worker, report } => {
-                report.completions.is_empty()
-                    && report.releases.is_empty()
-                    && !self.shared.core.lock().state.has_jobs(worker.group)
+                (self.shared.core.lock().state).is_offer_unchanged(worker.group, report)
             }
             _ => false,
         };

@@ -163,9 +163,7 @@ impl Ledger {
         gauge!("bulwark_ledger_log_bytes").set(statistics.log_bytes as f64);
         gauge!("bulwark_ledger_input_bytes").set(self.inputs.measure_bytes() as f64);
         let core = self.shared.core.lock();
-        let (state, allocator) = (&core.state, &core.admission.allocator);
-        gauge!("bulwark_ledger_admission_window_jobs").set(allocator.get_window_job_count());
-        gauge!("bulwark_ledger_job_delay_seconds").set(allocator.get_delay_ms() / 1000.0);
+        let state = &core.state;
         let (totals, retained) = (state.get_totals(), state.get_retained_sequences());
         gauge!("bulwark_ledger_version").set(state.get_parameters().version);
         gauge!("bulwark_ledger_live_jobs").set(state.count_live_jobs() as f64);

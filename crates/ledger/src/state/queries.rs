@@ -6,7 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals};
+use bulwark_messages::ledger_api::{
+    Account, GroupRecord, GroupReport, GroupStatus, JobRecord, ShardTotals,
+};
 use bulwark_types::{
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
     job::{Lease, SignedResult},
@@ -244,6 +246,15 @@ impl LedgerState {
     /// Returns whether `group` has a live lease or a queued job.
     pub fn has_jobs(&self, group: GroupId) -> bool {
         (self.groups.get(&group)).is_some_and(|group| group.has_leases() || !group.queue.is_empty())
+    }
+
+    /// Returns whether `group` has no lease, and `report` only repeats its offer.
+    pub fn is_offer_unchanged(&self, group: GroupId, report: &GroupReport) -> bool {
+        (self.groups.get(&group)).is_some_and(|group| {
+            !group.has_leases()
+                && self.is_group_available(group, self.time)
+                && group.offer.ranges == report.offer.ranges
+        })
     }
 
     /// Returns whether a job with `cutoff` can wait for spare capacity at ledger time `now`.

@@ -21,6 +21,7 @@ use crate::{
     contributions::{CONTRIBUTOR, wait_for_answer},
     policies::restart_shard,
     support::{
+        REPLICA_INDEXES,
         client::{BANK, Client, WORKER, expect_variant},
         wait_until,
     },
@@ -245,7 +246,9 @@ async fn bank_whose_input_was_lost_counts_only_with_an_input_that_the_leader_has
                 agent: bank.into(),
                 digest: Default::default(),
             };
-            (client.shard.send_request(NodeId::Worker(WORKER), request)).await;
+            for replica in REPLICA_INDEXES.map(|index| client.shard.get_replica(index)) {
+                (replica.handle_request(NodeId::Worker(WORKER), request.clone())).await;
+            }
             client.submit_check(number, timeout_ms).await.header
         };
         let count_forwarded_inputs = || {
