@@ -44,7 +44,7 @@ with a `network_delay` of 10 ms at every process. Every check was on time, witho
 Neither variant gains more than the noise. The two builds were not alternated, and the first took 0.62 to 0.69 under `perf` beside a compilation, so their difference may be the host's.
 The leader's profile is flat: the kernel 28%, signature verification about 10%, allocation about 8%. Building a job's header and encoding it are each near or below 1%.
 
-## Open
+## The benchmark's 424
 
-Seven of 16 runs of `shard_benchmark` on cef2168f ended with an error. The three that were read had a 424 `no_answer` for 20 to 35 banks in the warm-up. Its agents start after the replicas
-and send no heartbeats, which is the likely cause. That is not confirmed.
+Seven of 16 runs of `shard_benchmark` on cef2168f ended with an error. The three that were read had a 424 `no_answer` for 20 to 35 banks in the warm-up. Its agents sent no heartbeats, so the
+leader took every bank to be down. With heartbeats, and the window of b6fb3971, six of six runs passed.

@@ -1,27 +1,13 @@
-//! The leader's scheduler, which is the only admission control of batches. See `docs/admission.md`.
+//! The leader's scheduler: which rows start a batch, when, for which group, and which get 429.
 //!
-//! Invariant: work waits here, where it can still be refused. A row enters the collection, and later its
-//! group, only within a window of what that stage has proven to finish in time.
-
-mod constants;
-mod estimates;
-mod forecast;
-mod groups;
-mod pipeline;
-mod queue;
-mod rows;
+//! Invariant: work waits here, where it can still be refused. A row enters a batch only within the windows
+//! of what the shard and its group have proven to finish in time.
 
 use std::collections::BTreeMap;
 
 use bulwark_types::{ids::GroupId, time::Timestamp};
 
-pub use self::{
-    constants::SILENT_BANK_MS,
-    estimates::StageRate,
-    groups::GroupSupply,
-    queue::{RowClass, RowDemand},
-};
-use self::{
+use crate::{
     constants::{
         BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION, INTERVAL_MS_PER_BANK,
         MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS, MEMORY_MS, OUTAGE_MS,
@@ -29,9 +15,9 @@ use self::{
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
-    groups::{Delays, LoadState, ShardLoad, estimate_generation_ms},
+    groups::{Delays, GroupSupply, LoadState, ShardLoad, estimate_generation_ms},
     pipeline::{Pipeline, Results},
-    queue::{Outlook, QueuedRow},
+    queue::{Outlook, QueuedRow, RowClass, RowDemand},
     rows::{Batch, PendingRows, Stage},
 };
 
@@ -161,7 +147,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         self.rows.insert_row(key, demand, Stage::QueuedSince(now));
     }
 
-    /// Records that a row waits only for banks that are down, late, or silent for [`SILENT_BANK_MS`]. It holds
+    /// Records that a row waits only for banks that are down, late, or silent for [`crate::SILENT_BANK_MS`]. It holds
     /// no capacity until it is ready, so that a dead bank causes no overload.
     pub fn suspend_row(&mut self, key: K, now: Timestamp) {
         self.advance_time(now);

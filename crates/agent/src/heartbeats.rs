@@ -114,7 +114,6 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
                 .max(inbound_delay_ms.unwrap_or(u32::MAX)),
             is_saturated: utilization >= SATURATED_UTILIZATION || starvation.is_starved(),
             has_fault: agent.readiness.has_fault(),
-            demand: Default::default(),
             submissions,
             report_id,
         };

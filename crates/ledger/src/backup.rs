@@ -35,7 +35,7 @@ const MANIFEST_FILE: &str = "backup.json";
 const FORMAT_VERSION: u32 = 1;
 /// Holds a restore until it is complete, so that no replica starts from a part of it.
 pub(crate) const STAGING_DIRECTORY: &str = "restoring";
-/// Sealed inputs are left out: no job that is live in a backup may be evaluated again. The log is last,
+/// The log is last,
 /// since a replica without one discards the store.
 const DIRECTORIES: [&str; 2] = [STORE_DIRECTORY, STORAGE_DIRECTORY];
 

@@ -143,3 +143,13 @@ pub fn inspect_replica(epochs: ShardEpochs, data_directory: &Path) -> Result<Opt
         has_left: block_on(epochs.read_identity(&disk))?.is_some_and(|stored| stored.has_left),
     }))
 }
+
+/// Deletes the sealed inputs that a release up to 1ae7cd0 has stored. No group can evaluate them any more.
+pub(crate) fn remove_input_store(data_directory: &Path) -> Result<()> {
+    let path = data_directory.join("inputs");
+    if path.try_exists()? {
+        std::fs::remove_dir_all(&path)
+            .with_context(|| format!("cannot delete {}", path.display()))?;
+    }
+    Ok(())
+}

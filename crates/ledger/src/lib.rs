@@ -1,10 +1,9 @@
-//! One ledger shard: the deterministic job state machine, the store of terminal jobs, admission
-//! control and the server around them. `docs/ledger.md` describes the rules.
+//! One ledger shard: the deterministic job state machine, the store of terminal jobs and the
+//! server around them. `docs/ledger.md` describes the rules.
 //!
 //! [`state::LedgerState`] is pure. [`Ledger`] adds replication and request handling, and takes its
 //! network, disk, clock and [`store::TerminalStore`] as arguments, so that a simulator can run it.
 
-mod admission;
 mod adoption;
 mod archive;
 mod backup;
@@ -13,7 +12,6 @@ mod data_directory;
 mod epoch;
 mod epoch_end;
 mod format;
-mod inputs;
 mod live_copy;
 mod machine;
 mod peer;
@@ -34,7 +32,6 @@ pub use batch_network::BatchNetwork;
 pub use data_directory::{Inspection, RELEASED_RESTORE_MARKER, inspect_replica};
 pub use epoch::{EpochError, ShardEpochs};
 pub use format::FormatError;
-pub use inputs::INPUT_DIRECTORY;
 pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};
 pub use service::{ClusterView, Ledger, LedgerOptions};

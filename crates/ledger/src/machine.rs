@@ -18,15 +18,11 @@ use bulwark_consensus::{
     AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
     StateMachineError,
 };
-use bulwark_types::{
-    ids::{BankId, GroupId},
-    job::InputLocation,
-};
+use bulwark_types::ids::{BankId, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    admission::Admission,
     command::{Command, CommandResult},
     format::{FormatError, check_rules},
     peer::{MAX_FETCH_COUNT, fetch_entries},
@@ -42,7 +38,6 @@ const MAX_FETCHED_UNPERSISTED_COUNT: u64 = 100_000;
 pub(crate) enum Topic {
     TerminalState(JobKey),
     Callback(BankId),
-    Lease(GroupId),
     BatchLease(GroupId),
 }
 
@@ -50,13 +45,10 @@ pub(crate) enum Topic {
 #[derive(Default)]
 pub(crate) struct Core {
     pub state: LedgerState,
-    pub admission: Admission,
     /// Followers keep them too, so that a new leader starts with proven rates.
     pub group_rates: BTreeMap<GroupId, StageRate>,
     pub lease_cursors: LeaseCursors,
     pub shares: ShareCollector,
-    /// For each group, the jobs that its next poll without a lease returns.
-    pub upcoming_jobs: BTreeMap<GroupId, Vec<InputLocation>>,
     /// Dropping a sender wakes its subscribers.
     topics: BTreeMap<Topic, watch::Sender<()>>,
 }
@@ -65,17 +57,6 @@ impl Core {
     /// Returns a receiver whose `changed` returns at the next event of `topic`.
     pub fn subscribe_topic(&mut self, topic: Topic) -> watch::Receiver<()> {
         self.topics.entry(topic).or_default().subscribe()
-    }
-
-    /// Tells the coordinator of `group` to fetch `inputs`, if that leaves it a poll for the lease.
-    pub fn add_upcoming_job(&mut self, group: GroupId, inputs: InputLocation) {
-        let topic = Topic::Lease(group);
-        let has_spare_poll =
-            (self.topics.get(&topic)).is_some_and(|polls| polls.receiver_count() > 1);
-        if has_spare_poll || self.upcoming_jobs.contains_key(&group) {
-            self.upcoming_jobs.entry(group).or_default().push(inputs);
-            self.topics.remove(&topic);
-        }
     }
 }
 
@@ -259,8 +240,9 @@ impl StateMachine for Machine {
                     take_topic(Topic::Callback(key.bank));
                     self.shared.store.append_entry(entry);
                 }
-                Event::Leased { group, .. } => take_topic(Topic::Lease(group)),
-                Event::BatchLeased(group) => take_topic(Topic::BatchLease(group)),
+                Event::BatchLeased(group) | Event::CoordinatorChanged(group) => {
+                    take_topic(Topic::BatchLease(group))
+                }
                 Event::RowFinished {
                     group,
                     block_count,
@@ -269,18 +251,11 @@ impl StateMachine for Machine {
                     let rate = core.group_rates.entry(group).or_default();
                     rate.record_result(block_count, duration_ms, core.state.get_time());
                 }
-                Event::CoordinatorChanged(group) => {
-                    take_topic(Topic::Lease(group));
-                    take_topic(Topic::BatchLease(group));
-                }
                 Event::LeaseExpired(group) => {
                     if self.shared.has_replayed_log.load(Ordering::Relaxed) {
                         metrics::counter!("bulwark_ledger_expired_leases_total").increment(1);
                     }
                     tracing::debug!(%group, "a lease expired");
-                }
-                Event::Ended(job) => {
-                    (core.admission.allocator).record_job(job, core.state.get_time())
                 }
             }
         }

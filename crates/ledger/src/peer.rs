@@ -5,12 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bulwark_consensus::{
     ArchivePage, ArchiveRefusal, ArchiveRequest, Identity, Network, ReplicaIndex,
 };
-use bulwark_types::{
-    ids::{AgentId, Digest},
-    job::Job,
-    time::Timestamp,
-    wire,
-};
+use bulwark_types::{ids::AgentId, time::Timestamp, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +25,6 @@ pub(crate) enum PeerRequest {
     GetVoterStatus,
     /// Asks for the newest version that the replica's build supports.
     GetVersion,
-    /// Tells the leader that the caller has these jobs' inputs on disk. Answered with `Done`.
-    AnnounceInputs(Vec<Digest>),
-    /// Asks whether the replica has a job's inputs on disk. Answered with `HasInputs`.
-    HasInputs(Digest),
-    /// Asks for the replica's copy of a job. Answered with `Inputs`.
-    FetchInputs(Digest),
     /// Asks what the replica's operator has installed. Answered with `Installation`.
     GetInstallation,
     /// Asks how well the replica could serve clients. Answered with `ServiceHealth`.
@@ -62,10 +51,7 @@ pub(crate) enum PeerResponse {
     Entries(Vec<Bytes>),
     VoterStatus(bool),
     Version(u8),
-    Done,
-    HasInputs(bool),
     Failed(String),
-    Inputs(Option<Box<Job>>),
     Installation(Installation),
     ServiceHealth(ServiceHealth),
     AgentResponse(Bytes),

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use bulwark_consensus::{Config, Environment, FileDisk, Identity, ReplicaIndex};
+use bulwark_consensus::{Config, Environment, Identity, ReplicaIndex};
 use bulwark_messages::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
     ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
@@ -24,8 +24,8 @@ use tokio::{
 };
 
 use crate::{
-    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs,
-    data_directory::{enter_epoch, lock_data_directory},
+    ClusterView, Ledger, LedgerOptions, ShardEpochs,
+    data_directory::{enter_epoch, lock_data_directory, remove_input_store},
     epoch_end::wait_for_epoch_end,
     shard_network::ShardNetwork,
     store::DiskStore,
@@ -153,16 +153,10 @@ async fn start_ledger(
         let config = epochs.configure_epoch(config, enter_epoch(epochs, &directory)?);
         // The environment's lock on the directory covers the store too.
         let environment = Environment::open(&directory)?;
-        let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY)?;
-        anyhow::Ok((
-            config,
-            environment,
-            input_disk,
-            DiskStore::open(&directory)?,
-        ))
+        remove_input_store(&directory)?;
+        anyhow::Ok((config, environment, DiskStore::open(&directory)?))
     };
-    let (config, environment, input_disk, store) = (tokio::task::spawn_blocking(open_storage)
-        .await?)
+    let (config, environment, store) = (tokio::task::spawn_blocking(open_storage).await?)
         .with_context(|| format!("cannot open {}", context.config.data_directory.display()))?;
     let (topology, policies) = (context.topology.clone(), context.policies.clone());
     let skew_bound_ms = topology.borrow().settings.clock_skew_bound_ms;
@@ -177,9 +171,8 @@ async fn start_ledger(
         },
         environment,
         network: build_network(Channel::Raft),
-        input_network: build_network(Channel::Inputs),
+        relay_network: build_network(Channel::Inputs),
         batch_network: Arc::new(context.network.clone()),
-        input_disk: Arc::new(input_disk),
         store: Arc::new(store),
         records: context.records.clone(),
         get_view: Box::new(move || ClusterView {
@@ -251,7 +244,7 @@ async fn serve_inbox(ledger: &Arc<Ledger>, inbox: &mut Inbox, requests: &mut Joi
                     incoming.responder.respond(response);
                 });
             }
-            (Channel::Ledger | Channel::Inputs, caller) => {
+            (Channel::Ledger, caller) => {
                 let budget = (budgets.entry(caller))
                     .or_insert_with(|| Arc::new(Semaphore::new(MAX_CALLER_BYTES)));
                 let byte_count = incoming.payload.len() as u32;
@@ -270,7 +263,7 @@ async fn dispatch_request(
     request: LedgerRequest,
 ) -> LedgerResponse {
     let is_large_report = matches!(&request, LedgerRequest::Group(GroupRequest::Report(report))
-    if report.completions.len() >= MIN_OFFLOADED_COMPLETION_COUNT);
+    if report.batches.completions.len() >= MIN_OFFLOADED_COMPLETION_COUNT);
     if is_large_report && let Ok(_permit) = OFFLOAD_PERMITS.try_acquire() {
         let handle = move || Handle::current().block_on(ledger.handle_request(caller, request));
         return tokio::task::spawn_blocking(handle)

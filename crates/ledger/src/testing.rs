@@ -2,7 +2,10 @@
 
 mod batches;
 
-use std::sync::LazyLock;
+use std::{
+    ops::Bound,
+    sync::{Arc, LazyLock},
+};
 
 use bulwark_consensus::{AppliedEntry, Certification, RecoveryMark};
 use bulwark_messages::ledger_api::{
@@ -21,7 +24,7 @@ use bytes::Bytes;
 
 pub use self::batches::{LENDER_COUNT, build_completion, build_row};
 use crate::{
-    command::{Command, CommandResult, LeaseCommand, NewJob, Submission},
+    command::{Command, CommandResult, LeaseCommand, LoggedReport, NewJob, Submission},
     state::{Event, JobKey, LedgerState, LoggedJob},
     store::TerminalEntry,
 };
@@ -152,9 +155,6 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
     GroupReport {
         term,
         sequence,
-        completions: Vec::new(),
-        releases: Vec::new(),
-        renewals: Vec::new(),
         batches: Default::default(),
         offer: Offer {
             ranges: vec![BlockRange {
@@ -173,16 +173,6 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
     }
 }
 
-/// Returns the first submission of `job`, without outage statements.
-pub fn build_submit_request(job: &Job) -> BankRequest {
-    BankRequest::Submit {
-        job: job.build_manifest().into(),
-        route_revision: 0,
-        stored_mask: 0,
-        statements: Default::default(),
-    }
-}
-
 /// Returns a poll for the newest `max_count` callbacks from `first_sequence` on.
 pub fn build_callback_poll(first_sequence: u64, max_count: u32, wait_ms: u32) -> BankRequest {
     BankRequest::PollCallbacks(CallbackPoll {
@@ -191,6 +181,31 @@ pub fn build_callback_poll(first_sequence: u64, max_count: u32, wait_ms: u32) ->
         max_count,
         wait_ms,
     })
+}
+
+/// The lease of a single job, as releases up to 1ae7cd0 granted it.
+pub type LoggedLease = Lease<Arc<LoggedJob>>;
+
+impl LedgerState {
+    /// Iterates over the live leases of single jobs of `group` above `after_token`, in token order.
+    pub fn list_leases(
+        &self,
+        group: GroupId,
+        after_token: FencingToken,
+    ) -> impl Iterator<Item = LoggedLease> {
+        let tokens = (Bound::Excluded(after_token), Bound::Unbounded);
+        (self.groups.get(&group).into_iter())
+            .flat_map(move |entry| entry.leases.range(tokens))
+            .map(move |(&token, lease)| Lease {
+                token,
+                group,
+                attempt: lease.attempt,
+                blocks: lease.blocks,
+                challenge: lease.challenge,
+                admission_revision: self.jobs[&lease.key].admission_revision,
+                job: self.jobs[&lease.key].job.clone(),
+            })
+    }
 }
 
 /// Applies entries to a [`LedgerState`] as one leader would append them.
@@ -275,9 +290,8 @@ impl TestLog {
 
     /// Returns the submission of a `job` that has no terminal entry, with a skew bound of 100 ms.
     pub fn build_submission(&self, job: Job) -> Submission {
-        let manifest = job.build_manifest();
         let inputs = InputLocation {
-            digest: manifest.compute_digest(),
+            digest: job.header.request_digest,
             holder_mask: 0b111,
         };
         Submission {
@@ -286,7 +300,7 @@ impl TestLog {
             cutoff: job.header.deadline.subtract_ms(100),
             checked_sequence: self.state.get_retained_sequences().end,
             route_revision: 0,
-            job: LoggedJob::new(&manifest, Some(inputs)).into(),
+            job: LoggedJob::new(&job, Some(inputs)).into(),
         }
     }
 
@@ -327,7 +341,7 @@ impl TestLog {
 }
 
 /// Returns the command of a report by member 0 of `group`.
-pub fn wrap_report(group: GroupId, report: GroupReport) -> Command {
-    let worker = WorkerId { group, member: 0 };
+pub fn wrap_report(group: GroupId, report: impl Into<LoggedReport>) -> Command {
+    let (worker, report) = (WorkerId { group, member: 0 }, report.into());
     Command::Report { worker, report }
 }

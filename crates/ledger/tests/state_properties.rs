@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_ledger::{
-    command::{Command, CommandResult},
-    state::{Event, JobKey, LedgerState, LoggedLease},
+    command::{Command, CommandResult, LoggedReport},
+    state::{Event, JobKey, LedgerState},
     store::TerminalEntry,
-    testing::{FEE_CENTS, TestLog, build_job, build_report, build_result, wrap_report},
+    testing::{
+        FEE_CENTS, LoggedLease, TestLog, build_job, build_report, build_result, wrap_report,
+    },
 };
 use bulwark_messages::ledger_api::{Account, JobState, ReleaseReason};
 use bulwark_types::{
@@ -66,7 +68,12 @@ impl Simulation {
         let rng = &mut self.rng;
         let group = GroupId(rng.random_range(0..GROUP_COUNT));
         let term = self.log.state.get_group_term(group);
-        let mut report = build_report(term, self.log.index, 0, rng.random_range(0..6));
+        let mut report = LoggedReport::from(build_report(
+            term,
+            self.log.index,
+            0,
+            rng.random_range(0..6),
+        ));
         report.offer.ranges = (0..rng.random_range(0..4))
             .map(|_| BlockRange {
                 epoch: EpochId {

@@ -2,13 +2,14 @@
 
 use bulwark_consensus::RecoveryMark;
 use bulwark_ledger::{
-    command::{Command, CommandResult},
-    state::{Event, JobKey, LedgerState, LoggedLease, LoggedRecord, Parameters, TerminalEntry},
+    command::{Command, CommandResult, LoggedReport},
+    state::{Event, JobKey, LedgerState, LoggedRecord, Parameters, TerminalEntry},
     testing::{
-        JOB_BLOCK_COUNT, TestLog, build_job, build_job_id, build_report, build_result, wrap_report,
+        JOB_BLOCK_COUNT, LoggedLease, TestLog, build_job, build_job_id, build_report, build_result,
+        wrap_report,
     },
 };
-use bulwark_messages::ledger_api::{GroupReport, JobState, ReleaseReason};
+use bulwark_messages::ledger_api::{JobState, ReleaseReason};
 use bulwark_types::{
     MAX_ATTEMPT_COUNT,
     ids::{BankId, FencingToken, GroupId, ShardId},
@@ -35,9 +36,9 @@ impl Scenario {
         Self(log)
     }
 
-    fn report(&mut self, group: GroupId, edit: impl FnOnce(&mut GroupReport)) -> CommandResult {
+    fn report(&mut self, group: GroupId, edit: impl FnOnce(&mut LoggedReport)) -> CommandResult {
         let term = self.0.state.get_group_term(group);
-        let mut report = build_report(term, self.0.index, AMPLE_STOCK, 8);
+        let mut report = build_report(term, self.0.index, AMPLE_STOCK, 8).into();
         edit(&mut report);
         self.0
             .append_entry(1, &[wrap_report(group, report)])
@@ -201,7 +202,6 @@ fn expired_lease_moves_to_the_other_candidate_and_is_fenced() {
     assert_eq!(
         renewal,
         CommandResult::Reported {
-            lost_tokens: vec![first.token],
             live_rows: Vec::new()
         }
     );
@@ -320,7 +320,7 @@ fn only_a_single_lease_with_an_input_out_of_range_opens_no_verdict() {
             report.completions = vec![(lease.token, result)]
         });
         scenario.append_tick(1);
-        let [Event::Ended(_), Event::Terminal(entry), ..] = &scenario.0.events[..] else {
+        let [Event::Terminal(entry), ..] = &scenario.0.events[..] else {
             panic!("the job is not terminal: {:?}", scenario.0.events);
         };
         assert!(matches!(entry.record.state, JobState::Completed { .. }));

@@ -1,5 +1,4 @@
-//! The exchange that each agent keeps open with each shard's leader. It shows which agents answer,
-//! and carries the credits of admission control.
+//! The exchange that each agent keeps open with each shard's leader. It shows which agents answer.
 
 use std::ops::AddAssign;
 
@@ -19,8 +18,6 @@ pub struct Heartbeat {
     pub is_saturated: bool,
     /// Whether the agent's `/readyz` names a fault.
     pub has_fault: bool,
-    /// The agent's own submissions.
-    pub demand: Demand,
     /// The agent's answers since its previous report. Only monitoring uses them.
     pub submissions: SubmissionCounts,
     /// Random. An agent repeats a report until it has a response, and a leader counts it once.
@@ -63,21 +60,6 @@ impl AddAssign for SubmissionCounts {
     }
 }
 
-/// An agent's submissions that the ledger has not saved. Counts are since the previous heartbeat.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Demand {
-    /// The cost of the jobs that hold a credit.
-    pub held_cost: u32,
-    /// The cost of the jobs that wait for a credit.
-    pub queued_cost: u32,
-    /// The recent rate of requests for a credit, whatever their answer.
-    pub offered_cost_per_second: u32,
-    /// The jobs that have released their credit.
-    pub released_count: u32,
-    /// The mean time for which those held it.
-    pub mean_hold_ms: u32,
-}
-
 /// The leader's response to a [`Heartbeat`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatResponse {
@@ -85,8 +67,6 @@ pub struct HeartbeatResponse {
     pub late_agents: Vec<(AgentId, u32)>,
     /// Whether the shard's directory would show no available group.
     pub lacks_available_group: bool,
-    /// The agent's credits, which replace its earlier ones.
-    pub credits: Credits,
 }
 
 /// What a leader has received from one agent in its term. Only monitoring uses it.
@@ -96,17 +76,4 @@ pub struct AgentReport {
     pub heartbeat_count: u64,
     /// Whether the agent's `/readyz` named a fault at the newest of them.
     pub has_fault: bool,
-}
-
-/// How much work an agent may start.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credits {
-    /// Limits the cost of the jobs that hold a credit, plus those that are saved after this response.
-    pub available_cost: u32,
-    /// The agent's part of its bank's limit, which the bank's live jobs also count against.
-    pub limit_cost: u32,
-    /// The shard's mean time from a job's credit to its result.
-    pub delay_ms: u32,
-    /// While the shard is overloaded, the time that a job must have left after a wait for its credit.
-    pub reserved_time_ms: Option<u32>,
 }

@@ -29,8 +29,7 @@ use bulwark_types::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
         SeedTableId, ShardId, WorkerId,
     },
-    job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, Outcome, SignedResult},
-    outage::OutageStatement,
+    job::{BlockRange, JobHeader, Outcome, SignedResult},
     record::{LogPosition, RecordId},
     sibling_register::{SiblingRegister, SiblingWrite},
     time::Timestamp,
@@ -57,9 +56,6 @@ pub enum LedgerRequest {
     ExchangeRecords(RecordOffer),
     /// A request of a worker to the leader.
     Group(GroupRequest),
-    /// An agent's copy of a job that it submits. Answered by any replica with
-    /// [`LedgerResponse::InputsStored`] once the copy is on its disk, or with [`LedgerResponse::NoCopy`].
-    StoreInputs(Arc<Job>),
     /// A worker's keys and policies. Answered with [`LedgerResponse::KeysRecorded`].
     ReportKeys(Arc<WorkerKeys>),
     /// Answered by any replica with [`LedgerResponse::VoterStatus`].
@@ -131,12 +127,8 @@ pub enum LedgerResponse {
     EntryLost(CommittedEntry),
     /// The response to a [`GroupRequest`].
     Group(GroupResponse),
-    /// The response to [`LedgerRequest::StoreInputs`].
-    InputsStored,
     /// The response to [`LedgerRequest::ReportKeys`].
     KeysRecorded,
-    /// The replica has no copy of the inputs: it never had one, or their bank's disk quota is full.
-    NoCopy,
     /// Whether the replica has recovered, and so counts toward the shard's majority.
     VoterStatus(bool),
     /// `None` if the agent does not answer, or no longer has the input.
@@ -177,20 +169,11 @@ pub struct LeaderHint {
 
 /// What an agent asks of the leader.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a request is encoded or handled at once"
+)]
 pub enum BankRequest {
-    /// Saves a job once a majority has its inputs on disk. Answered with `Job`, `MissingCopies`, `Conflict`,
-    /// `Moved`, `Overloaded` or `Backlogged`; the last two only after a linearizable check that no job has this ID.
-    /// A job with missing contributors can also get `UnconfirmedAbsences`, and one with book claims `OutdatedBooks`.
-    Submit {
-        /// The job.
-        job: Arc<JobManifest>,
-        /// The revision of the route whose previous owners have no job of this key.
-        route_revision: u64,
-        /// Bit `i` is set if replica `i` has confirmed its copy to the caller.
-        stored_mask: u8,
-        /// The statements of those missing contributors that have reported an outage.
-        statements: BTreeMap<BankId, OutageStatement>,
-    },
     /// Reads the job of an idempotency key, linearizably. Answered with `Job`, `NotFound` or `Moved`.
     FindSubmission {
         /// The key's ID in this shard.
@@ -386,11 +369,6 @@ pub struct ShardSummary {
 pub enum BankResponse {
     /// The saved job. After the job's cut-off it is always terminal.
     Job(JobRecord),
-    /// This request did not save the job, since no majority has told the leader that it holds the inputs.
-    MissingCopies {
-        /// Bit `i` is set if replica `i` has.
-        holder_mask: u8,
-    },
     /// The bank has no job with this ID.
     NotFound,
     /// A recovery has lost the outcome of this job. It replaces `Job` and `Conflict`.
@@ -420,9 +398,7 @@ pub enum BankResponse {
     ContributionUses(Vec<ContributionUse>),
     /// The request took effect.
     Done,
-    /// This request did not save the job, since these missing contributors are not known to be down.
-    UnconfirmedAbsences(Vec<BankId>),
-    /// The late agents, and the caller's credits.
+    /// The late agents.
     Heartbeat(HeartbeatResponse),
     /// The key has moved since `route_revision`, so the request had no effect, and no repetition will have one.
     Moved,
@@ -434,13 +410,8 @@ pub enum BankResponse {
     Configuration(Arc<ShardConfiguration>),
     /// The response to `ScanJobs`.
     JobBatch(JobBatch),
-    /// Like `Overloaded`, but only the live jobs are too many, so the agent may submit the job again
-    /// with a new credit.
-    Backlogged,
     /// The shard's record of the books of the caller's bank.
     BookStatus(BookStatus),
-    /// This request did not save the job, since the shard does not admit the books of these contributors.
-    OutdatedBooks(Vec<BankId>),
     /// The directory, and the agents' reports that its `submissions` include.
     DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
     /// The job was not saved, since this bank has not contributed and may not be missing.
@@ -738,20 +709,8 @@ pub enum GroupRequest {
     /// The coordinator's offer, renewals and results. Answered with `Reported`, or with `Group`
     /// if `term` is not the group's term (the completions still count).
     Report(GroupReport),
-    /// Waits for live leases with a token above `after_token`. Answered with `Leases`, with
-    /// `UpcomingJobs`, or with `Group` if `term` is not the group's term.
-    PollLeases {
-        /// The coordinator's term.
-        term: u64,
-        /// The highest token that the coordinator has received in this term, or 0.
-        after_token: FencingToken,
-        /// The longest wait.
-        wait_ms: u32,
-    },
-    /// Reads a leased job. Answered by any replica with `Inputs`, or with [`LedgerResponse::NoCopy`].
-    FetchInputs(InputLocation),
-    /// Like `PollLeases`, for batch leases, whose tokens are a sequence of their own. Answered with
-    /// `BatchLeases` or `Group`.
+    /// Waits for live leases with a token above `after_token`. Answered with `BatchLeases`, or with `Group` if
+    /// `term` is not the group's term.
     PollBatchLeases {
         /// The coordinator's term.
         term: u64,
@@ -771,33 +730,24 @@ pub enum GroupResponse {
     Group(GroupRecord),
     /// The report is committed.
     Reported {
-        /// The renewed tokens that are no longer live.
-        lost_tokens: Vec<FencingToken>,
         /// For each batch lease that the report names, the rows that still need a result.
         live_rows: Vec<(FencingToken, RowSet)>,
     },
-    /// Committed leases.
-    Leases(PolledLeases),
-    /// Jobs that the leader is committing and expects to lease to the group, so that their inputs can be
-    /// fetched meanwhile. A poll gets this response only while another one waits.
-    UpcomingJobs(Vec<InputLocation>),
-    /// The job whose inputs have this digest.
-    Inputs(Digest, Arc<Job>),
     /// Committed batch leases, with the rows that still need a result. Those include lapsed rows.
-    BatchLeases(PolledLeases<CommittedLease>),
+    BatchLeases(PolledLeases),
     /// The leader has the shares. Nothing is committed yet.
     SharesReceived,
 }
 
 /// The response to one of several polls. A coordinator that lacks the previous one polls with a `wait_ms` of 0.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PolledLeases<L = Lease<InputLocation>> {
+pub struct PolledLeases {
     /// As in [`GroupRecord`].
     pub recovery_id: u64,
     /// The last token of the previous response, and at least the poll's `after_token`.
     pub previous_token: FencingToken,
     /// The live leases above `previous_token`, in token order.
-    pub leases: Vec<L>,
+    pub leases: Vec<CommittedLease>,
 }
 
 /// A group's threshold public key.
@@ -826,8 +776,6 @@ pub struct GroupRecord {
     pub leased_ends: Vec<(EpochId, u64)>,
     /// No block of an epoch older than this one is ever leased again.
     pub oldest_epoch: EpochId,
-    /// The live leases. `PollLeases` returns their jobs.
-    pub live_leases: Vec<(FencingToken, BlockRange)>,
     /// The leases that `PollBatchLeases` returns.
     pub live_batch_leases: Vec<(FencingToken, BlockRange)>,
 }
@@ -839,13 +787,7 @@ pub struct GroupReport {
     pub term: u64,
     /// Increases within a term. An offer and health replace only those of a lower sequence number.
     pub sequence: u64,
-    /// Signed results.
-    pub completions: Vec<(FencingToken, SignedResult)>,
-    /// Leases that the group cannot finish. Their jobs are queued again.
-    pub releases: Vec<(FencingToken, ReleaseReason)>,
-    /// Leases to extend.
-    pub renewals: Vec<FencingToken>,
-    /// The same three lists for batch leases.
+    /// Results, releases and renewals.
     pub batches: BatchReport,
     /// The standing offer.
     pub offer: Offer,
@@ -853,7 +795,7 @@ pub struct GroupReport {
     pub health: GroupHealth,
 }
 
-/// Stock against which the ledger grants leases as jobs arrive, until it is replaced or becomes stale.
+/// Stock against which the leader grants leases, until it is replaced or becomes stale.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     /// At most [`MAX_OFFER_RANGE_COUNT`] ranges, the preferred one first. A lease takes the lowest

@@ -173,7 +173,6 @@ impl Agent {
             (
                 Some(LedgerResponse::Bank(
                     response @ (BankResponse::Overloaded { .. }
-                    | BankResponse::Backlogged
                     | BankResponse::ContributorFailed(..)
                     | BankResponse::Unavailable(_)),
                 )),

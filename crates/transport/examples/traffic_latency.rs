@@ -88,14 +88,14 @@ fn build_flows(scenario: &str) -> Vec<Flow> {
             }
         }
         "inputs" => {
-            add_flow(banks[0], &replicas, Channel::Inputs, 58_000, 20, 105.0);
+            add_flow(banks[0], &replicas, Channel::Ledger, 58_000, 20, 105.0);
             for &from in &banks[1..11] {
-                add_flow(from, &replicas, Channel::Inputs, 58_001, 20, 3.0);
+                add_flow(from, &replicas, Channel::Ledger, 58_001, 20, 3.0);
             }
         }
         "leases" => {
             for &from in &coordinators {
-                add_flow(from, &replicas[..1], Channel::Inputs, 100, 29_000, 25.0);
+                add_flow(from, &replicas[..1], Channel::Ledger, 100, 29_000, 25.0);
             }
         }
         "contributions" => {

@@ -11,7 +11,7 @@ pub enum Channel {
     Raft,
     /// From any bank or replica, or a worker of the shard, to a replica.
     Ledger,
-    /// From any bank, or a worker or replica of the shard, to a replica: calls that carry sealed inputs.
+    /// Between the replicas of one shard: the calls for inputs that a follower relays to an agent.
     Inputs,
     /// Latency-sensitive messages between the workers of one shard.
     Worker,
@@ -75,13 +75,12 @@ impl Channel {
         };
         let is_role_allowed = match (self, client, server) {
             (Self::Batch, _, Worker(worker)) if worker.is_spare() => false,
-            (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
-            | (Self::Ledger, Ledger(_), Ledger(_))
+            (Self::Ledger, Agent(_) | Ledger(_), Ledger(_))
             | (Self::Agent, Agent(_), Agent(_))
             | (Self::Batch, Ledger(_), Agent(_))
             | (Self::Batch, Agent(_), Worker(_)) => true,
             (Self::Raft | Self::Inputs, Ledger(_), Ledger(_))
-            | (Self::Ledger | Self::Inputs, Worker(_), Ledger(_))
+            | (Self::Ledger, Worker(_), Ledger(_))
             | (Self::Raft | Self::Ledger, Archive(_), Ledger(_))
             | (Self::Batch, Ledger(_), Worker(_))
             | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {

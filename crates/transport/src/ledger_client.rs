@@ -1,26 +1,16 @@
 //! A client of one ledger shard that follows its leader.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU8, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bulwark_messages::ledger_api::{
-    BankRequest, CommittedEntry, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
+    BankRequest, CommittedEntry, LeaderHint, LedgerRequest, LedgerResponse,
 };
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{BankId, NodeId, ReplicaId, ShardId},
-    job::{InputLocation, Job},
-    outage::OutageStatement,
+    ids::{NodeId, ReplicaId, ShardId},
     wire,
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -28,10 +18,10 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{
-    CallError, Channel, HolderSelector, Network, SendError, input_holders::RETRY_INTERVAL,
-};
+use crate::{CallError, Channel, Network, SendError};
 
+/// The wait before a call that has failed is repeated to the same replica.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const WATCH_WAIT_MS: u32 = 10_000;
 const WATCH_TIMEOUT: Duration = Duration::from_millis(WATCH_WAIT_MS as u64 + 2_000);
 const WATCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,7 +64,6 @@ struct LeaderTracker {
     /// the disks of a majority were rolled back.
     hints: Mutex<[Option<LeaderHint>; REPLICA_COUNT]>,
     leader: watch::Sender<Option<LeaderHint>>,
-    holders: HolderSelector,
     /// The newest entry that a response has named of each epoch, in order.
     seen_entries: watch::Sender<Vec<CommittedEntry>>,
 }
@@ -102,31 +91,6 @@ impl LeaderTracker {
             .send_if_modified(|leader| std::mem::replace(leader, newest) != newest);
     }
 
-    /// Returns the mask of the replicas that have not named the newest leader.
-    fn get_outdated_mask(&self) -> u8 {
-        let terms = self
-            .hints
-            .lock()
-            .map(|hint| hint.map(|hint| (hint.epoch, hint.term)));
-        let is_outdated = |&index: &usize| Some(&terms[index]) < terms.iter().max();
-        (0..REPLICA_COUNT)
-            .filter(is_outdated)
-            .map(|index| 1 << index)
-            .sum()
-    }
-
-    /// Sealed inputs have their own connections, so that no renewal, result or heartbeat waits for them.
-    fn call_holder(
-        &self,
-        replica: u8,
-        payload: Bytes,
-        timeout: Duration,
-    ) -> BoxFuture<'_, Option<LedgerResponse>> {
-        let node = self.get_replica_node(replica);
-        let call = self.network.call(node, Channel::Inputs, payload, timeout);
-        call.map(|result| wire::decode(&result.ok()?).ok()).boxed()
-    }
-
     async fn watch_replica(self: Arc<Self>, replica: u8) {
         let mut known_term = 0;
         loop {
@@ -148,7 +112,6 @@ impl LeaderTracker {
             known_term = match result.map(|bytes| wire::decode(&bytes)) {
                 Ok(Ok(LedgerResponse::Leader(Some(hint)))) => {
                     self.record_hint(replica, hint);
-                    self.holders.record_response(replica);
                     hint.term
                 }
                 _ => 0,
@@ -178,13 +141,7 @@ enum AttemptError {
 impl LedgerClient {
     /// Starts to follow the leader of `shard`, on the current Tokio runtime.
     pub fn new(network: Network, shard: ShardId) -> Self {
-        let offset = match network.get_node() {
-            NodeId::Agent(agent) => usize::from(agent.bank.0) + usize::from(agent.index),
-            NodeId::Worker(worker) => worker.group.0.into(),
-            NodeId::Ledger(_) | NodeId::Archive(_) => 0,
-        };
         let tracker = Arc::new(LeaderTracker {
-            holders: HolderSelector::new(offset),
             network,
             shard,
             hints: Mutex::default(),
@@ -252,82 +209,16 @@ impl LedgerClient {
             .await
     }
 
-    /// Like [`Self::request`] for [`BankRequest::Submit`], and also stores the inputs on a majority.
-    /// The response is never `MissingCopies`.
-    pub async fn submit_job(
-        &self,
-        job: Arc<Job>,
-        route_revision: u64,
-        statements: BTreeMap<BankId, OutageStatement>,
-        timeout: Duration,
-    ) -> Result<LedgerReply, LedgerError> {
-        let tracker = &*self.tracker;
-        let deadline = Instant::now() + timeout;
-        let manifest = Arc::new(job.build_manifest());
-        let copy = wire::encode(&LedgerRequest::StoreInputs(job));
-        let store_copy = |replica| tracker.call_holder(replica, copy.clone(), timeout);
-        let (stored_mask, had_unknown_outcome) = (AtomicU8::new(0), AtomicBool::new(false));
-        let build_payload = || {
-            wire::encode(&self.build_bank_request(BankRequest::Submit {
-                job: manifest.clone(),
-                route_revision,
-                stored_mask: stored_mask.load(Ordering::Relaxed),
-                statements: statements.clone(),
-            }))
-        };
-        let submit = || async {
-            let reply = self.repeat_request(build_payload, deadline).await?;
-            had_unknown_outcome.fetch_or(reply.had_unknown_outcome, Ordering::Relaxed);
-            Ok(reply.response)
-        };
-        let result = (tracker.holders)
-            .submit_job(
-                tracker.get_outdated_mask(),
-                &store_copy,
-                &stored_mask,
-                submit,
-            )
-            .await;
-        let had_unknown_outcome = had_unknown_outcome.load(Ordering::Relaxed);
-        let response = result.map_err(|error: LedgerError| LedgerError {
-            had_unknown_outcome: had_unknown_outcome || error.had_unknown_outcome,
-            ..error
-        })?;
-        Ok(LedgerReply {
-            response,
-            had_unknown_outcome,
-        })
-    }
-
-    /// Repeats `request` until the leader answers it, or a holder if it fetches inputs, or until
-    /// `timeout` elapses. For a long poll, `timeout` must exceed its `wait_ms`.
+    /// Repeats `request` until the leader answers it, or until `timeout` elapses.
+    /// For a long poll, `timeout` must exceed its `wait_ms`.
     pub async fn request(
         &self,
         request: LedgerRequest,
         timeout: Duration,
     ) -> Result<LedgerReply, LedgerError> {
         let (deadline, payload) = (Instant::now() + timeout, wire::encode(&request));
-        let LedgerRequest::Group(GroupRequest::FetchInputs(InputLocation { holder_mask, .. })) =
-            request
-        else {
-            drop(request);
-            return self.repeat_request(|| payload.clone(), deadline).await;
-        };
-        let tracker = &*self.tracker;
-        let fetch_copy = |replica| tracker.call_holder(replica, payload.clone(), timeout);
-        let fetch =
-            (tracker.holders).fetch_inputs(tracker.get_outdated_mask(), holder_mask, &fetch_copy);
-        match timeout_at(deadline, fetch).await {
-            Ok(Some(response)) => Ok(LedgerReply {
-                response,
-                had_unknown_outcome: false,
-            }),
-            _ => Err(LedgerError {
-                shard: tracker.shard,
-                reason: "no replica has returned the job's inputs".into(),
-                had_unknown_outcome: false,
-            }),
-        }
+        drop(request);
+        self.repeat_request(|| payload.clone(), deadline).await
     }
 
     async fn repeat_request(

@@ -220,7 +220,7 @@ async fn requests_and_responses_are_striped_on_every_channel_with_calls() {
         ("worker:0:0", "ledger:0:1", Channel::Ledger),
         ("bank:bank-00", "bank:bank-01", Channel::Agent),
         ("ledger:0:0", "bank:bank-01", Channel::Batch),
-        ("bank:bank-00", "ledger:0:1", Channel::Inputs),
+        ("ledger:0:0", "ledger:0:1", Channel::Inputs),
     ] {
         for is_response_large in [false, true] {
             let cluster = build_cluster();

@@ -7,13 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     MAX_CONTRIBUTOR_COUNT,
-    book_claim::BookClaim,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
     reference::SealedReference,
     subject::get_max_missing_count,
     subject::{JobSubject, SubjectError},
     time::Timestamp,
-    wire,
 };
 
 /// The `document_revision` of a new job before [`JobHeader::assign_unique_id`]. Revision 1
@@ -108,43 +106,17 @@ impl JobHeader {
         header
     }
 
-    /// Returns the wire encoding of 1ae7cd0, to which the inputs of a job outside a batch are bound.
-    pub fn encode_as_released(&self) -> Bytes {
-        let subject = self.subject.as_deref().map(|subject| {
-            let commitments = (subject.borrower_commitment, subject.application_commitment);
-            let scope = (subject.consortium_wide, &subject.missing_contributors);
-            (&subject.policy, commitments, scope)
-        });
-        wire::encode(&(
-            (self.job_id, self.submitter, self.request_digest),
-            (self.policy_digest, self.deadline),
-            (&self.contributors, &self.candidates),
-            (subject, self.document_revision, &self.reference),
-        ))
-    }
-
     /// Iterates over the banks that seal an input: the submitter, then each contributor.
     pub fn list_banks(&self) -> impl Iterator<Item = BankId> {
         std::iter::once(self.submitter).chain(self.contributors.iter().copied())
     }
 }
 
-/// One bank's values, shared for each candidate, and sealed to each worker. Opaque to the ledger.
+/// One bank's sealed values in a [`Job`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedInput(pub Bytes);
 
-impl SealedInput {
-    /// Returns the claim of a position, and the bytes after it.
-    pub fn split_claim(&self) -> (Option<BookClaim>, &[u8]) {
-        BookClaim::parse_prefix(&self.0)
-            .map_or((None, &self.0), |(claim, rest)| (Some(claim), rest))
-    }
-}
-
-/// Most bytes of one [`SealedInput`].
-pub const MAX_SEALED_INPUT_BYTES: usize = 6400;
-
-/// Everything that a group needs to evaluate a job.
+/// A job with its inputs, as the ledger's formats 1 and 2 logged it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     /// The public facts.
@@ -157,62 +129,10 @@ pub struct Job {
     pub contributions: Vec<SealedInput>,
 }
 
-impl Job {
-    /// Returns the job with the lengths and the digest of its inputs in place of them.
-    pub fn build_manifest(&self) -> JobManifest {
-        let inputs = std::iter::once(&self.application).chain(&self.contributions);
-        // BLAKE3 hashes the chunks of one long slice in parallel.
-        let content = Vec::from_iter(inputs.clone().map(|input| &input.0[..])).concat();
-        JobManifest {
-            header: self.header.clone(),
-            block_count: self.block_count,
-            input_lengths: inputs.map(|input| input.0.len() as u32).collect(),
-            content_digest: Digest(blake3::hash(&content).into()),
-            book_claims: (self.contributions.iter().map(|input| input.split_claim().0)).collect(),
-        }
-    }
-}
-
-/// What the ledger's leader learns of a job. The inputs go to the replicas that hold them.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JobManifest {
-    /// The public facts.
-    pub header: JobHeader,
-    /// The triple blocks that one evaluation consumes.
-    pub block_count: u64,
-    /// The bytes of the application, and then of each contribution.
-    pub input_lengths: Vec<u32>,
-    /// BLAKE3 of the concatenated inputs.
-    pub content_digest: Digest,
-    /// The claim of each contribution.
-    pub book_claims: Vec<Option<BookClaim>>,
-}
-
-impl JobManifest {
-    /// Returns the name of the job's copies. It covers the header, so no job's inputs stand for another's.
-    pub fn compute_digest(&self) -> Digest {
-        let Self {
-            header,
-            block_count,
-            input_lengths,
-            content_digest,
-            book_claims,
-        } = self;
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&header.encode_as_released());
-        hasher.update(&wire::encode(&(block_count, input_lengths, content_digest)));
-        // The jobs of earlier releases have no claims, and keep their digests.
-        if book_claims.iter().any(Option::is_some) {
-            hasher.update(&wire::encode(book_claims));
-        }
-        Digest(hasher.finalize().into())
-    }
-}
-
-/// Where a job's inputs are.
+/// Where a release up to 1ae7cd0 stored a job's inputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputLocation {
-    /// The result of [`JobManifest::compute_digest`].
+    /// The name of the copies.
     pub digest: Digest,
     /// Bit `i` is set if replica `i` had a copy when the job was admitted.
     pub holder_mask: u8,

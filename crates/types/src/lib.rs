@@ -43,8 +43,6 @@ pub const GROUP_SIZE: usize = shamir::MEMBER_COUNT;
 pub const GROUP_QUORUM: usize = shamir::QUORUM_SIZE;
 /// Replicas of a ledger shard.
 pub const REPLICA_COUNT: usize = 5;
-/// The replicas that have a job's inputs on disk when it is admitted.
-pub const INPUT_COPY_COUNT: u32 = REPLICA_COUNT as u32 / 2 + 1;
 /// The most agents of one bank.
 pub const MAX_AGENT_COUNT: u8 = 8;
 /// Most contributors that one job names.

@@ -2,7 +2,6 @@
 
 mod support;
 
-use bulwark_types::ids::GroupId;
 use bulwark_worker::{Counters, Message};
 use support::{World, get_member, ledger::LEADER, to_duration};
 
@@ -177,8 +176,8 @@ fn restart_of_each_member_once_the_previous_is_ready_keeps_the_stock() {
         world.call_worker(id, bulwark_worker::Worker::begin_shutdown);
         world.run_load(to_duration(400));
         let log = &world.ledger.log;
-        let load = log.state.measure_load_until(GroupId(0), log.now);
-        let block_count = load.stock_block_count;
+        let status = log.state.list_group_statuses(log.now).next();
+        let block_count = status.unwrap().stock_block_count;
         assert!(
             block_count > world.config.pool_block_count / 2,
             "{block_count} blocks"

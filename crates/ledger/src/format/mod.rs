@@ -1,4 +1,4 @@
-//! The stored formats of commands, snapshots, terminal entries and inputs: a version byte, then postcard.
+//! The stored formats of commands, snapshots and terminal entries: a version byte, then postcard.
 //!
 //! Each version has its own types, so no change of a domain type reaches the disk unnoticed.
 //! Every version is read, and the newest is written. `docs/formats.md` says how to change a format.
@@ -11,10 +11,7 @@ mod v4;
 mod v5;
 
 use bulwark_consensus::AppliedEntry;
-use bulwark_types::{
-    job::Job,
-    wire::{self, WIRE_VERSION},
-};
+use bulwark_types::wire::{self, WIRE_VERSION};
 use bytes::Bytes;
 use serde::Serialize;
 
@@ -89,21 +86,6 @@ macro_rules! implement_codec {
 }
 
 implement_codec!(Command, LedgerState, TerminalEntry);
-
-/// Returns the form of `job` in an input store.
-pub(crate) fn encode_job(job: &Job) -> Bytes {
-    encode_as::<v5::Job>(job)
-}
-
-/// Decodes the result of [`encode_job`]. No earlier version had an input store.
-pub(crate) fn decode_job(bytes: &[u8]) -> Result<Job, FormatError> {
-    match bytes {
-        [3, body @ ..] | body @ [] => Ok(Job::from_stored(wire::decode::<v3::Job>(body)?)),
-        [4, body @ ..] => Ok(Job::from_stored(wire::decode::<v4::Job>(body)?)),
-        [5, body @ ..] => Ok(Job::from_stored(wire::decode::<v5::Job>(body)?)),
-        [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
-    }
-}
 
 impl Command {
     /// Decodes the commands of `entry`. It fails if one turns on rules that this build lacks.

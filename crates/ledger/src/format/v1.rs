@@ -63,7 +63,7 @@ define_stored_types! {
     } defaults { seed_table_id: None };
     enum ReleaseReason = ledger_api::ReleaseReason { TriplesLost, Unsupported };
     struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 } defaults { member_masks: Vec::new() };
-    struct GroupReport = ledger_api::GroupReport {
+    struct GroupReport = command::LoggedReport {
         term: u64,
         sequence: u64,
         completions: Vec<(u64, SignedResult)>,
@@ -183,6 +183,6 @@ define_stored_types! {
 
 impl FromStored<Job> for state::LoggedJob {
     fn from_stored(stored: Job) -> Self {
-        Self::new(&job::Job::from_stored(stored).build_manifest(), None)
+        Self::new(&job::Job::from_stored(stored), None)
     }
 }

@@ -34,12 +34,6 @@ define_stored_types! {
         document_revision: u8,
         reference: Option<SealedReference>,
     };
-    struct Job = job::Job {
-        header: JobHeader,
-        block_count: u64,
-        application: Bytes,
-        contributions: Vec<Bytes>,
-    };
     struct InputLocation = job::InputLocation { digest: [u8; 32], holder_mask: u8 };
     struct LoggedJob = state::LoggedJob {
         header: JobHeader,
@@ -81,7 +75,7 @@ define_stored_types! {
     };
     enum ReleaseReason = ledger_api::ReleaseReason { TriplesLost, Unsupported };
     struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 } defaults { member_masks: Vec::new() };
-    struct GroupReport = ledger_api::GroupReport {
+    struct GroupReport = command::LoggedReport {
         term: u64,
         sequence: u64,
         completions: Vec<(u64, SignedResult)>,

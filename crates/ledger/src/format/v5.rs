@@ -56,12 +56,6 @@ define_stored_types! {
         document_revision: u8,
         reference: Option<SealedReference>,
     };
-    struct Job = job::Job {
-        header: JobHeader,
-        block_count: u64,
-        application: Bytes,
-        contributions: Vec<Bytes>,
-    };
     struct InputLocation = job::InputLocation { digest: [u8; 32], holder_mask: u8 };
     struct LoggedJob = state::LoggedJob {
         header: JobHeader,
@@ -143,7 +137,7 @@ define_stored_types! {
     struct BatchReport = lease_api::BatchReport {
         completions: Vec<RowCompletion>, releases: Vec<RowRelease>, renewals: Vec<(u64, u64)>,
     };
-    struct GroupReport = ledger_api::GroupReport {
+    struct GroupReport = command::LoggedReport {
         term: u64,
         sequence: u64,
         completions: Vec<(u64, SignedResult)>,

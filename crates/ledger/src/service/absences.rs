@@ -1,27 +1,20 @@
-//! Confirms that the banks which a job names as missing cannot answer.
+//! Measures which agents are late, so that a check can go ahead without their banks.
 //!
 //! The response to a heartbeat is a probe, which the agent's next heartbeat answers. So the leader
 //! measures each agent's round trip without opening a connection to it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_messages::{
-    heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat},
-    ledger_api::BankResponse,
-};
+use bulwark_messages::heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
 use bulwark_sequencer::AgentStatus;
 use bulwark_types::{
-    ids::{AgentId, BankId},
-    job::JobManifest,
-    outage::{
-        MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS, OutageStatement,
-        compute_collection_time_ms,
-    },
+    ids::AgentId,
+    outage::{MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS},
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use super::{Ledger, RequestError, validation::check_ownership};
+use super::Ledger;
 
 /// The time from a heartbeat to the next probe. An outage is noticed at most this late.
 const PROBE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
@@ -166,61 +159,12 @@ impl Ledger {
     pub(crate) fn record_connections(&self, is_connected: impl Fn(AgentId) -> bool) {
         self.lock_probes().record_connections(is_connected);
     }
-
-    /// Submits `job` if each missing bank is its submitter, or each of its agents has signed one of
-    /// `statements` or is too slow for the time that the job has left.
-    pub(super) async fn submit_confirmed_job(
-        &self,
-        caller: BankId,
-        job: &JobManifest,
-        route_revision: u64,
-        stored_mask: u8,
-        statements: &BTreeMap<BankId, OutageStatement>,
-    ) -> Result<BankResponse, RequestError> {
-        let header = &job.header;
-        if header.get_missing_contributors().is_empty() {
-            return self
-                .submit_job(caller, job, route_revision, stored_mask)
-                .await;
-        }
-        let view = (self.get_view)();
-        check_ownership(&view, self.shard, caller, header)?;
-        // Bounds the signatures that one request has verified.
-        header.get_valid_subject()?;
-        let remaining_ms = header.deadline.get_ms_since(self.get_leader_time()?);
-        let min_delay_ms = compute_collection_time_ms(remaining_ms).max(MIN_OUTAGE_DELAY_MS.into());
-        let is_late = |agent| {
-            u64::from(self.lock_probes().get_delay_ms(agent, Instant::now())) >= min_delay_ms
-        };
-        let mut unconfirmed_banks = header.get_missing_contributors().to_vec();
-        let settings = self.get_settings();
-        // `submit_job` rejects a bank that is not a member.
-        unconfirmed_banks.retain(|bank| settings.banks.contains(bank));
-        unconfirmed_banks.retain(|&bank| {
-            // A bank that this replica's topology lacks cannot reach it, and so is silent.
-            view.topology.banks.get(&bank).is_some_and(|_| {
-                let has_signed = |agent| {
-                    (statements.get(&bank)).is_some_and(|statement| {
-                        (view.topology.list_verifying_keys(bank))
-                            .any(|key| statement.is_valid(agent, &key, header))
-                    })
-                };
-                let mut agents = view.topology.list_bank_agents(bank);
-                bank != caller && !agents.all(|agent| is_late(agent) || has_signed(agent))
-            })
-        });
-        if unconfirmed_banks.is_empty() {
-            return self
-                .submit_job(caller, job, route_revision, stored_mask)
-                .await;
-        }
-        metrics::counter!("bulwark_ledger_unconfirmed_absences_total").increment(1);
-        Ok(BankResponse::UnconfirmedAbsences(unconfirmed_banks))
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use bulwark_types::ids::BankId;
+
     use super::*;
 
     fn build_heartbeat(contribution_delay_ms: u32, is_saturated: bool) -> Heartbeat {

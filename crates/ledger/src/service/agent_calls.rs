@@ -39,7 +39,7 @@ impl Ledger {
                 request: request.concat().into(),
                 timeout_ms: timeout.as_millis() as u32,
             };
-            match call_peer(&*self.input_network, follower, request, timeout).await {
+            match call_peer(&*self.relay_network, follower, request, timeout).await {
                 PeerResponse::AgentResponse(response) => Some(response),
                 _ => None,
             }

@@ -28,15 +28,6 @@ impl Ledger {
                 self.locate_submission(JobKey { bank, job_id }, route_revision)
                     .await?
             }
-            BankRequest::Submit {
-                job,
-                route_revision,
-                stored_mask,
-                statements,
-            } => {
-                self.submit_confirmed_job(bank, &job, route_revision, stored_mask, &statements)
-                    .await?
-            }
             BankRequest::SubmitCheck(submission) => self.submit_check(agent, submission).await?,
             BankRequest::Heartbeat(heartbeat) => {
                 BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat).await?)

@@ -1,10 +1,7 @@
 //! The requests of workers. Each acts for the caller's own group.
 
 use bulwark_messages::ledger_api::{GroupRequest, GroupResponse, LedgerResponse};
-use bulwark_types::{
-    ids::{FencingToken, GroupId, PublicKey, WorkerId},
-    job::SignedResult,
-};
+use bulwark_types::ids::{GroupId, PublicKey, WorkerId};
 
 use super::{
     Ledger, RequestError,
@@ -29,25 +26,10 @@ impl Ledger {
             "group {group} is not a group of shard {}",
             self.shard
         );
-        if !matches!(request, GroupRequest::FetchInputs(_)) {
-            self.get_leader_time()?;
-        }
+        self.get_leader_time()?;
         let command = match request {
-            GroupRequest::FetchInputs(inputs) => {
-                return self.serve_inputs(group, inputs.digest).await;
-            }
             GroupRequest::GetGroup => {
                 return self.read_group(group).await.map(LedgerResponse::Group);
-            }
-            GroupRequest::PollLeases {
-                term,
-                after_token,
-                wait_ms,
-            } => {
-                return self
-                    .poll_leases(group, term, after_token, wait_ms)
-                    .await
-                    .map(LedgerResponse::Group);
             }
             GroupRequest::PollBatchLeases {
                 term,
@@ -79,23 +61,19 @@ impl Ledger {
             },
             GroupRequest::Report(mut report) => {
                 check_report(&report)?;
-                report.completions = self.verify_completions(worker, report.completions).await;
                 report.batches.completions = self
                     .verify_row_completions(worker, report.batches.completions)
                     .await;
-                Command::Report { worker, report }
+                Command::Report {
+                    worker,
+                    report: report.into(),
+                }
             }
         };
         Ok(LedgerResponse::Group(
             match self.propose_command(command).await? {
                 CommandResult::Group(record) => GroupResponse::Group(*record),
-                CommandResult::Reported {
-                    lost_tokens,
-                    live_rows,
-                } => GroupResponse::Reported {
-                    lost_tokens,
-                    live_rows,
-                },
+                CommandResult::Reported { live_rows } => GroupResponse::Reported { live_rows },
                 _ => return Err(RequestError::OutcomeUnknown),
             },
         ))
@@ -126,30 +104,5 @@ impl Ledger {
         self.replica.wait_for_linearizable_read().await?;
         let record = self.shared.core.lock().state.build_group_record(group);
         Ok(GroupResponse::Group(record))
-    }
-
-    /// Returns the completions that have a newest token and a valid signature. Followers trust this check.
-    async fn verify_completions(
-        &self,
-        worker: WorkerId,
-        completions: Vec<(FencingToken, SignedResult)>,
-    ) -> Vec<(FencingToken, SignedResult)> {
-        let mut verified = Vec::with_capacity(completions.len());
-        for (token, result) in completions {
-            let found =
-                (self.shared.core.lock().state).find_completed_job(worker.group, token, &result);
-            let Some((job, group_key)) = found else {
-                continue;
-            };
-            tracing::debug!(target: "timeline", job = %job.header.job_id, "result received");
-            if result.is_valid(&job.header, &group_key) {
-                verified.push((token, result));
-            } else {
-                metrics::counter!("bulwark_ledger_invalid_signatures_total").increment(1);
-                tracing::warn!(?worker, %token, "ignoring a completion with an invalid signature");
-            }
-            tokio::task::consume_budget().await;
-        }
-        verified
     }
 }

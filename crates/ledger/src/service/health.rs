@@ -71,9 +71,6 @@ impl Ledger {
             }
             Some(Lag::DiskStalled) => "replication: a write to the log has stalled",
             None if self.measure_health().is_store_stalled => "terminal store: a read has stalled",
-            None if !*self.has_repaired_inputs.borrow() => {
-                "inputs: the replica has not copied the inputs of all live jobs"
-            }
             None => return None,
         })
     }

@@ -1,4 +1,4 @@
-//! Answers an agent's heartbeat with the late agents and its credits.
+//! Answers an agent's heartbeat with the late agents.
 
 use bulwark_messages::heartbeat::{Heartbeat, HeartbeatResponse};
 use bulwark_types::{MAX_AGENT_COUNT, ids::AgentId};
@@ -12,19 +12,11 @@ impl Ledger {
         agent: AgentId,
         heartbeat: Heartbeat,
     ) -> Result<HeartbeatResponse, RequestError> {
-        let time = self.get_leader_time()?;
-        {
-            let admission = &mut self.shared.core.lock().admission;
-            (admission.allocator).record_demand(agent, heartbeat.demand, time);
-        }
+        self.get_leader_time()?;
         let response_time =
             (self.lock_probes()).record_heartbeat(agent, &heartbeat, Instant::now());
         sleep_until(response_time).await;
         let time = self.wait_for_leader_time().await?;
-        let credits = {
-            let core = &mut *self.shared.core.lock();
-            (core.admission.allocator).grant_credits(agent, &core.state, time)
-        };
         // The agent repeats the counts of a heartbeat that has no response.
         let term = self.status.borrow().term;
         (self.observations.lock()).record_heartbeat(term, agent, &heartbeat);
@@ -40,7 +32,6 @@ impl Ledger {
         Ok(HeartbeatResponse {
             lacks_available_group,
             late_agents: probes.list_late_agents(topology.list_agents().chain(unknown_agents), now),
-            credits,
         })
     }
 }

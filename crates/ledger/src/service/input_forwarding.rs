@@ -32,6 +32,7 @@ pub(super) struct ForwardedBanks(VecDeque<(BankId, Instant)>);
 impl Ledger {
     /// Returns the input with `digest` for a member that lacks it. Only its members can read it.
     pub(super) async fn serve_input(&self, agent: AgentId, digest: Digest) -> Option<BatchInput> {
+        metrics::counter!("bulwark_ledger_input_fetches_total").increment(1);
         let mut fetch = pin!(self.fetch_input(agent, Route::Direct, digest));
         let result = timeout(
             Duration::from_millis(MIN_OUTAGE_DELAY_MS.into()),

@@ -23,25 +23,12 @@ impl Ledger {
 
     /// Like [`Self::run_maintenance`], for an owner that runs the sequencer on another thread.
     pub(crate) async fn maintain_replica(&self) -> Result<(), String> {
-        let result = self.run_periodic_tasks().await;
-        if result.is_err() {
-            self.inputs.free_space_after_failure(&*self.clock).await;
-        }
-        result
-    }
-
-    async fn run_periodic_tasks(&self) -> Result<(), String> {
         let mut status = self.status.clone();
         let mut store_failure = self.store_failure.subscribe();
-        let get_time = || self.get_input_expiry_time();
         tokio::select! {
             biased;
             _ = status.wait_for(|status| status.role == Role::Stopped) => {}
             _ = store_failure.wait_for(Option::is_some) => {}
-            Err(error) = self.inputs.run(get_time, |digests| self.announce_inputs(digests)) => {
-                return Err(format!("the input store failed: {error}"));
-            }
-            never = self.repair_inputs() => match never {},
             never = self.request_ticks() => match never {},
             never = self.enforce_retention() => match never {},
             never = self.adapt_parameters() => match never {},

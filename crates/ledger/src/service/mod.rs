@@ -14,8 +14,6 @@ mod heartbeats;
 mod history;
 mod holds;
 mod input_forwarding;
-mod input_repair;
-mod inputs;
 mod key_lookup;
 mod key_votes;
 mod lease_polls;
@@ -32,7 +30,6 @@ mod sequencer;
 mod settings;
 mod sibling_registers;
 mod statements;
-mod submit;
 mod supplies;
 mod validation;
 mod witness;
@@ -44,12 +41,10 @@ use std::{
 };
 
 use bulwark_consensus::{
-    Clock, Config, Disk, Environment, Executor, Network, NotLeader, ProposeError, Replica,
-    ReplicaIndex, Role, StartError, Status, Urgency,
+    Config, Environment, Network, NotLeader, ProposeError, Replica, ReplicaIndex, Role, StartError,
+    Status, Urgency,
 };
-use bulwark_messages::ledger_api::{
-    BankResponse, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
-};
+use bulwark_messages::ledger_api::{BankResponse, LeaderHint, LedgerRequest, LedgerResponse};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{JobId, NodeId, ShardId},
@@ -69,7 +64,6 @@ use tokio::{
 use crate::{
     BatchNetwork,
     command::{Command, CommandResult},
-    inputs::{Announcements, InputStore},
     machine::{Machine, Shared},
     peer::{PEER_REQUEST_TAG, PeerRequest, PeerResponse},
     state::LeaseAssigner,
@@ -100,12 +94,10 @@ pub struct LedgerOptions {
     pub environment: Environment,
     /// Delivers a request to a peer's [`Ledger::handle_peer_request`].
     pub network: Arc<dyn Network>,
-    /// Like `network`, on connections of its own, for the messages about sealed inputs.
-    pub input_network: Arc<dyn Network>,
+    /// Like `network`, on connections of its own, for the calls that a follower relays to an agent.
+    pub relay_network: Arc<dyn Network>,
     /// Reaches agents and workers.
     pub batch_network: Arc<dyn BatchNetwork>,
-    /// Holds the sealed inputs.
-    pub input_disk: Arc<dyn Disk>,
     /// Holds the terminal jobs.
     pub store: Arc<dyn TerminalStore>,
     /// The process's cluster records.
@@ -122,13 +114,8 @@ pub struct Ledger {
     status: watch::Receiver<Status>,
     shared: Arc<Shared>,
     network: Arc<dyn Network>,
-    input_network: Arc<dyn Network>,
+    relay_network: Arc<dyn Network>,
     batch_network: Arc<dyn BatchNetwork>,
-    inputs: Arc<InputStore>,
-    has_repaired_inputs: watch::Sender<bool>,
-    announcements: Arc<Announcements>,
-    executor: Arc<dyn Executor>,
-    clock: Arc<dyn Clock>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
     /// The numbers of connected agents and workers.
@@ -200,9 +187,6 @@ impl Ledger {
     pub async fn start(options: LedgerOptions) -> Result<Arc<Self>, StartError> {
         let shared = Arc::new(Shared::new(options.store));
         let machine = Machine::new(shared.clone(), options.network.clone());
-        let inputs = InputStore::open(options.input_disk).await?;
-        let executor = options.environment.executor.clone();
-        let clock = options.environment.clock.clone();
         let challenge_seed = blake3::derive_key(
             "bulwark v1 lease challenges",
             &options.environment.random_seed,
@@ -213,11 +197,7 @@ impl Ledger {
             options.network.clone(),
             machine,
         )
-        .await;
-        if replica.is_err() {
-            inputs.free_space_after_failure(&*clock).await;
-        }
-        let replica = replica?;
+        .await?;
         Ok(Arc::new(Self {
             shard: options.shard,
             config: options.config,
@@ -225,14 +205,9 @@ impl Ledger {
             replica,
             shared,
             network: options.network,
-            input_network: options.input_network,
+            relay_network: options.relay_network,
             batch_network: options.batch_network,
-            inputs: inputs.into(),
             book_changes: watch::Sender::default(),
-            has_repaired_inputs: watch::Sender::default(),
-            announcements: Arc::default(),
-            executor,
-            clock,
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
             client_counts: Default::default(),
@@ -268,23 +243,16 @@ impl Ledger {
         if let LedgerRequest::ExchangeRecords(offer) = request {
             return LedgerResponse::Record(self.records.answer_offer(offer));
         }
-        let is_for_holder = matches!(
-            request,
-            LedgerRequest::FetchInput { .. }
-                | LedgerRequest::StoreInputs(_)
-                | LedgerRequest::Group(GroupRequest::FetchInputs(_))
-        );
-        if !is_for_holder {
+        if !matches!(request, LedgerRequest::FetchInput { .. }) {
             self.wait_for_first_commit().await;
             if self.require_leadership().is_ok() {
                 self.replica.wait_for_ledger_time().await;
             }
         }
-        let needs_history = !is_for_holder
-            && matches!(
-                request,
-                LedgerRequest::Bank(..) | LedgerRequest::Witnessed(..) | LedgerRequest::Group(_)
-            );
+        let needs_history = matches!(
+            request,
+            LedgerRequest::Bank(..) | LedgerRequest::Witnessed(..) | LedgerRequest::Group(_)
+        );
         if needs_history && let Err(error) = self.commit_min_version().await {
             return self.convert_error(error);
         }
@@ -314,9 +282,6 @@ impl Ledger {
             }
             (NodeId::Agent(agent), LedgerRequest::Witnessed(seen, record_id, request)) => {
                 self.serve_witness(agent, seen, record_id, request).await
-            }
-            (NodeId::Agent(agent), LedgerRequest::StoreInputs(job)) => {
-                self.store_inputs(agent.bank, &job).await
             }
             (NodeId::Ledger(replica), LedgerRequest::Export(cursor)) => {
                 self.export_page(replica.shard, cursor).await
@@ -388,16 +353,6 @@ impl Ledger {
                 }
                 Ok(PeerRequest::GetVersion) => PeerResponse::Version(wire::WIRE_VERSION),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,
-                Ok(PeerRequest::AnnounceInputs(digests)) => {
-                    ledger.record_holder(from_index, &digests);
-                    PeerResponse::Done
-                }
-                Ok(PeerRequest::HasInputs(digest)) => {
-                    PeerResponse::HasInputs(ledger.inputs.has_record(digest).await)
-                }
-                Ok(PeerRequest::FetchInputs(digest)) => {
-                    PeerResponse::Inputs(ledger.inputs.read_job(digest).await.map(Box::new))
-                }
                 Ok(PeerRequest::CallAgent {
                     agent,
                     request,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::atomic::Ordering, time::Duration};
 
+use bulwark_admission::Refusal;
 use bulwark_consensus::Role;
 use bulwark_messages::heartbeat::{AgentReport, Heartbeat, SubmissionCounts};
 use bulwark_types::{
@@ -13,10 +14,7 @@ use metrics::{counter, gauge};
 use tokio::time::{Instant, sleep};
 
 use super::{Ledger, compute_wait_deadline};
-use crate::{
-    admission::Refusal,
-    peer::{PeerRequest, PeerResponse, call_peer},
-};
+use crate::peer::{PeerRequest, PeerResponse, call_peer};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// The time in which a running worker connects, or repeats its `WatchLeader` poll.
@@ -93,7 +91,7 @@ fn register_counters() {
         counter!("bulwark_ledger_batch_leases_total", "start" => start).increment(0);
     }
     for refusal in Refusal::ALL {
-        refusal.register_counter().increment(0);
+        counter!("bulwark_ledger_refused_jobs_total", "reason" => refusal.get_label()).increment(0);
     }
 }
 
@@ -161,7 +159,6 @@ impl Ledger {
         gauge!("bulwark_ledger_applied_index").set(statistics.applied_index as f64);
         gauge!("bulwark_ledger_snapshot_index").set(statistics.snapshot_index as f64);
         gauge!("bulwark_ledger_log_bytes").set(statistics.log_bytes as f64);
-        gauge!("bulwark_ledger_input_bytes").set(self.inputs.measure_bytes() as f64);
         let core = self.shared.core.lock();
         let state = &core.state;
         let (totals, retained) = (state.get_totals(), state.get_retained_sequences());

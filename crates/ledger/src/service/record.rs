@@ -145,11 +145,7 @@ impl Ledger {
             "{bank} is not a member bank"
         );
         // The periodic poll may not yet have seen the installation that completes the approval.
-        if matches!(
-            request,
-            BankRequest::Submit { .. } | BankRequest::SubmitCheck(_)
-        ) && self.has_unapproved_removal()
-        {
+        if matches!(request, BankRequest::SubmitCheck(_)) && self.has_unapproved_removal() {
             self.require_leadership()?;
             self.fetch_majority_installations().await;
         }

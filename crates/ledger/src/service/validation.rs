@@ -4,9 +4,9 @@ use bulwark_messages::ledger_api::{
     GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_MEMBER_MASK_COUNT, MAX_OFFER_RANGE_COUNT,
 };
 use bulwark_types::{
-    GROUP_QUORUM, GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    GROUP_QUORUM, GROUP_SIZE, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     ids::{BankId, ShardId},
-    job::{JobHeader, JobManifest, MAX_SEALED_INPUT_BYTES},
+    job::JobHeader,
     record::MemberRole,
     reference::MAX_CIPHERTEXT_BYTES,
     shard_settings::ShardSettings,
@@ -149,53 +149,6 @@ fn check_header(
     })
 }
 
-/// Checks what a job has besides a valid header, whose policy needs `expected_count` blocks.
-pub(super) fn check_manifest(
-    view: &ClusterView,
-    shard: ShardId,
-    job: &JobManifest,
-    expected_count: u64,
-) -> Result<(), RequestError> {
-    let (topology, candidates, block_count) =
-        (&view.topology, &job.header.candidates, job.block_count);
-    require!(
-        (1..=MAX_CANDIDATE_COUNT).contains(&candidates.len()),
-        "candidates has {} groups, expected 1 to {MAX_CANDIDATE_COUNT}",
-        candidates.len()
-    );
-    for (index, group) in candidates.iter().enumerate() {
-        require!(
-            !candidates[..index].contains(group),
-            "candidates repeats group {group}"
-        );
-        require!(
-            topology
-                .groups
-                .get(group)
-                .is_some_and(|entry| entry.shard == shard),
-            "candidate {group} is not a group of shard {shard}"
-        );
-    }
-    require!(
-        block_count == expected_count,
-        "block_count is {block_count}, and policy {:?} needs {expected_count}",
-        job.header.get_valid_subject()?.policy.name
-    );
-    check_inputs(job)
-}
-
-pub(super) fn check_inputs(job: &JobManifest) -> Result<(), RequestError> {
-    let (input_count, contributor_count) = (job.input_lengths.len(), job.header.contributors.len());
-    require!(
-        input_count == contributor_count + 1,
-        "the job has {} contributions for {contributor_count} contributors",
-        input_count.saturating_sub(1)
-    );
-    (job.input_lengths.iter()).try_for_each(|&length| {
-        check_count("a sealed input", length as usize, MAX_SEALED_INPUT_BYTES)
-    })
-}
-
 pub(super) fn check_key(key: &GroupKey) -> Result<(), RequestError> {
     check_count(
         "public_key_package",
@@ -205,9 +158,6 @@ pub(super) fn check_key(key: &GroupKey) -> Result<(), RequestError> {
 }
 
 pub(super) fn check_report(report: &GroupReport) -> Result<(), RequestError> {
-    check_count("completions", report.completions.len(), MAX_BATCH_COUNT)?;
-    check_count("releases", report.releases.len(), MAX_BATCH_COUNT)?;
-    check_count("renewals", report.renewals.len(), MAX_BATCH_COUNT)?;
     check_count(
         "offer.ranges",
         report.offer.ranges.len(),

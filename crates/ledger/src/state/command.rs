@@ -6,15 +6,15 @@
 use std::sync::Arc;
 
 use bulwark_messages::{
-    lease_api::RowCompletion,
-    ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
+    lease_api::{BatchReport, ReleaseReason, RowCompletion},
+    ledger_api::{GroupHealth, GroupKey, GroupRecord, GroupReport, JobRecord, Offer},
 };
 use bulwark_types::{
     batch::{BatchLease, EncryptedRequest, RowSet},
     book::{BookClaim, BookReport},
     hold_table::{ClaimWrite, HoldEntry, HoldRegister},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
-    job::JobHeader,
+    job::{JobHeader, SignedResult},
     reference::SealedReference,
     sibling_register::SiblingWrite,
     slot_table::ForwardingRule,
@@ -29,7 +29,7 @@ use crate::state::{
 /// One change of a [`crate::state::LedgerState`].
 #[derive(Debug, Clone)]
 pub enum Command {
-    /// Admits a job and holds its fee.
+    /// Admits a job of its own lease, and holds its fee. Only replayed.
     Submit(Submission),
     /// Admits the new rows of a batch lease and holds their fees, and grants its saved rows again.
     GrantLease(LeaseCommand),
@@ -88,7 +88,7 @@ pub enum Command {
         /// The reporting worker.
         worker: WorkerId,
         /// The report.
-        report: GroupReport,
+        report: LoggedReport,
     },
     /// Ends the retention of the oldest terminal entries.
     Prune {
@@ -215,6 +215,42 @@ pub enum Command {
     },
 }
 
+/// A [`GroupReport`], with the lists that it had up to release 1ae7cd0 for the leases of single jobs.
+#[derive(Debug, Clone)]
+pub struct LoggedReport {
+    /// As in [`GroupReport`].
+    pub term: u64,
+    /// As in [`GroupReport`].
+    pub sequence: u64,
+    /// Signed results. Only replayed.
+    pub completions: Vec<(FencingToken, SignedResult)>,
+    /// Leases that the group could not finish. Only replayed.
+    pub releases: Vec<(FencingToken, ReleaseReason)>,
+    /// Leases to extend. Only replayed.
+    pub renewals: Vec<FencingToken>,
+    /// As in [`GroupReport`].
+    pub batches: BatchReport,
+    /// As in [`GroupReport`].
+    pub offer: Offer,
+    /// As in [`GroupReport`].
+    pub health: GroupHealth,
+}
+
+impl From<GroupReport> for LoggedReport {
+    fn from(report: GroupReport) -> Self {
+        Self {
+            term: report.term,
+            sequence: report.sequence,
+            completions: Vec::new(),
+            releases: Vec::new(),
+            renewals: Vec::new(),
+            batches: report.batches,
+            offer: report.offer,
+            health: report.health,
+        }
+    }
+}
+
 /// A job, with the settings at its admission.
 #[derive(Debug, Clone)]
 pub struct Submission {
@@ -321,8 +357,6 @@ pub enum CommandResult {
     Group(Box<GroupRecord>),
     /// The report is applied.
     Reported {
-        /// The renewed tokens that are not live.
-        lost_tokens: Vec<FencingToken>,
         /// For each batch lease that the report names, the rows that still need a result.
         live_rows: Vec<(FencingToken, RowSet)>,
     },

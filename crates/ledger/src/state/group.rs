@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bulwark_messages::ledger_api::{GroupHealth, GroupKey, Offer};
 use bulwark_types::{
-    GROUP_QUORUM, MAX_CANDIDATE_COUNT,
+    GROUP_QUORUM,
     batch::RowSet,
     ids::{Digest, EpochId, FencingToken},
     job::BlockRange,
@@ -25,7 +25,7 @@ pub(crate) struct LiveLease {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) struct QueuedJob {
     pub block_count: u64,
-    /// The group's expected part of the job, in units of 1 / [`MAX_CANDIDATE_COUNT`].
+    /// The group's expected part of the job, in units of 1 / [`bulwark_types::MAX_CANDIDATE_COUNT`].
     pub share: u64,
 }
 
@@ -57,27 +57,6 @@ pub(crate) struct Group {
     pub health: GroupHealth,
     /// The blocks that earlier coordinators discarded.
     pub earlier_discarded_block_count: u64,
-}
-
-/// What admission control needs to know of a group.
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
-pub struct GroupLoad {
-    /// The time of the newest offer.
-    pub reported_at: Timestamp,
-    /// Whether that offer's report had a quorum of live members.
-    pub has_quorum: bool,
-    /// Offered blocks that no lease has taken.
-    pub stock_block_count: u64,
-    /// The reported rate of generation.
-    pub production_blocks_per_second: u64,
-    /// The most live leases that the group accepts.
-    pub max_lease_count: u32,
-    /// Live leases.
-    pub leased_count: u32,
-    /// The group's part of the queued jobs. A job that waits for two reporting groups counts half.
-    pub queued_count: f64,
-    /// The blocks of that part.
-    pub queued_block_count: f64,
 }
 
 impl Group {
@@ -231,7 +210,7 @@ impl Group {
                 && self.count_stock() >= get_reserve(self.peak_block_count) + block_count)
     }
 
-    fn count_stock(&self) -> u64 {
+    pub fn count_stock(&self) -> u64 {
         (self.list_unleased()).fold(0, |sum, range| sum.saturating_add(range.end - range.start))
     }
 
@@ -282,50 +261,6 @@ impl Group {
             discarded_block_count: (self.health.discarded_block_count)
                 .saturating_add(self.earlier_discarded_block_count),
             ..self.health.clone()
-        }
-    }
-
-    /// Returns the sums of `share` and of `share * block_count` over the queued jobs up to `cutoff`.
-    /// It walks the shorter end of the queue.
-    fn sum_queue_until(&self, cutoff: Timestamp) -> (u64, u64) {
-        let mut earlier = self
-            .queue
-            .iter()
-            .take_while(|(position, _)| position.0 <= cutoff);
-        let mut later = self
-            .queue
-            .iter()
-            .rev()
-            .take_while(|(position, _)| position.0 > cutoff);
-        let mut earlier_sums = (0, 0);
-        let mut remaining_sums = (self.queued_shares, self.queued_block_shares);
-        loop {
-            let Some((_, job)) = later.next() else {
-                return remaining_sums;
-            };
-            remaining_sums.0 -= job.share;
-            remaining_sums.1 -= job.share * job.block_count;
-            let Some((_, job)) = earlier.next() else {
-                return earlier_sums;
-            };
-            earlier_sums.0 += job.share;
-            earlier_sums.1 += job.share * job.block_count;
-        }
-    }
-
-    /// Counts only the queued jobs up to `cutoff`, since no later one is leased before them.
-    pub fn measure_load(&self, cutoff: Timestamp) -> GroupLoad {
-        let (queued_shares, queued_block_shares) = self.sum_queue_until(cutoff);
-        GroupLoad {
-            reported_at: self.reported_at,
-            has_quorum: self.has_quorum(),
-            stock_block_count: self.count_stock(),
-            production_blocks_per_second: self.health.production_blocks_per_second,
-            max_lease_count: self.offer.max_lease_count,
-            leased_count: (self.leases.len() + self.count_rows(LeasedRows::get_running_rows))
-                as u32,
-            queued_count: queued_shares as f64 / MAX_CANDIDATE_COUNT as f64,
-            queued_block_count: queued_block_shares as f64 / MAX_CANDIDATE_COUNT as f64,
         }
     }
 }

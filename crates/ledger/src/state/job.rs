@@ -7,7 +7,7 @@ use bulwark_types::{
     MAX_CANDIDATE_COUNT,
     batch::EncryptedRequest,
     ids::{BankId, FencingToken, GroupId, JobId},
-    job::{FailureReason, InputLocation, JobHeader, JobManifest, Lease, Outcome, SignedResult},
+    job::{FailureReason, InputLocation, Job, JobHeader, Outcome, SignedResult},
     time::Timestamp,
 };
 
@@ -67,18 +67,15 @@ pub struct LoggedJob {
     pub block_count: u64,
     /// The size of the job with its inputs.
     pub byte_count: u64,
-    /// The job's copies in the input stores. A job that was submitted before format
-    /// version 3 has none, so no group receives its leases, and it expires.
+    /// Where format versions 3 and 4 stored the job's inputs.
     pub inputs: Option<InputLocation>,
 }
 
-/// A lease as the state has it: without the job's inputs.
-pub type LoggedLease = Lease<Arc<LoggedJob>>;
-
 impl LoggedJob {
-    /// Returns the logged form of `job`.
-    pub fn new(job: &JobManifest, inputs: Option<InputLocation>) -> Self {
-        let input_bytes: u64 = job.input_lengths.iter().copied().map(u64::from).sum();
+    /// Returns the logged form of a `job` of a release up to 1ae7cd0.
+    pub fn new(job: &Job, inputs: Option<InputLocation>) -> Self {
+        let sealed_inputs = job.contributions.iter().chain([&job.application]);
+        let input_bytes: u64 = sealed_inputs.map(|input| input.0.len() as u64).sum();
         Self {
             header: job.header.clone(),
             block_count: job.block_count,

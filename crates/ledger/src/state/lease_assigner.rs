@@ -301,7 +301,7 @@ impl LeaseAssigner {
                 group: id,
                 is_available: state.is_group_available(group, now),
                 reported_at: group.reported_at,
-                silence_ms: state.measure_time_since_report(group.reported_at, now),
+                silence_ms: state.measure_silence_ms(group, now),
                 stock_block_count: (group.list_unleased_from(&assigned.assigned_ends))
                     .fold(0, |sum, range| sum.saturating_add(range.end - range.start)),
                 peak_block_count: group.peak_block_count,

@@ -1,6 +1,9 @@
-//! Queues, grants, renewals, releases, completions and the expiry of leases.
+//! A coordinator's report, and the leases of single jobs, which releases up to 1ae7cd0 logged.
+//!
+//! Invariant: a released log replays to the released state. No group is told of such a lease any more, so a job
+//! that was live at the upgrade expires, and is refunded.
 
-use bulwark_messages::ledger_api::{GroupReport, ReleaseReason};
+use bulwark_messages::ledger_api::ReleaseReason;
 use bulwark_types::{
     MAX_CANDIDATE_COUNT,
     ids::{Digest, FencingToken, GroupId, WorkerId},
@@ -9,11 +12,11 @@ use bulwark_types::{
 };
 
 use super::{
-    Event, JobKey, LedgerState, LoggedJob,
+    Event, JobKey, LedgerState,
     group::{LiveLease, QueuedJob},
     job::Grant,
 };
-use crate::command::CommandResult;
+use crate::command::{CommandResult, LoggedReport};
 
 impl LedgerState {
     /// Returns the expiry of a lease that the current entry grants or renews.
@@ -22,12 +25,7 @@ impl LedgerState {
     }
 
     /// Queues job `key` at its candidates and grants what they can take, `avoided_group` last.
-    pub(super) fn schedule_job(
-        &mut self,
-        key: JobKey,
-        avoided_group: Option<GroupId>,
-        events: &mut Vec<Event>,
-    ) {
+    pub(super) fn schedule_job(&mut self, key: JobKey, avoided_group: Option<GroupId>) {
         let (job, parameters) = (&self.jobs[&key], &self.parameters);
         let reporting_count = (job.list_open_candidates(parameters.max_attempt_count))
             .filter(|id| {
@@ -51,22 +49,8 @@ impl LedgerState {
         }
         ranked.sort_unstable();
         for (.., group_id) in ranked {
-            self.dispatch_queue(group_id, events);
+            self.dispatch_queue(group_id);
         }
-    }
-
-    /// Returns the group that would lease `job` if it were submitted now.
-    pub fn predict_lessee(&self, job: &LoggedJob) -> Option<GroupId> {
-        let ranks = (job.header.candidates.iter().enumerate()).filter_map(|(position, &id)| {
-            let group = self.groups.get(&id)?;
-            group.find_blocks(job.block_count, self.time, &self.parameters)?;
-            Some((
-                group.rank_candidate(position, &self.parameters),
-                position,
-                id,
-            ))
-        });
-        ranks.min().map(|(.., id)| id)
     }
 
     /// Removes job `key` from the queues, ends its lease and invalidates its token.
@@ -89,7 +73,7 @@ impl LedgerState {
 
     /// Grants leases in cut-off order. A job that waits for stock is not overtaken, unless the group
     /// has never offered a range of its size.
-    fn dispatch_queue(&mut self, group_id: GroupId, events: &mut Vec<Event>) {
+    fn dispatch_queue(&mut self, group_id: GroupId) {
         loop {
             let (group, parameters) = (&self.groups[&group_id], &self.parameters);
             let next_grant = (group
@@ -110,17 +94,11 @@ impl LedgerState {
             let Some((key, blocks)) = next_grant else {
                 return;
             };
-            self.grant_lease(key, group_id, blocks, events);
+            self.grant_lease(key, group_id, blocks);
         }
     }
 
-    fn grant_lease(
-        &mut self,
-        key: JobKey,
-        group: GroupId,
-        blocks: BlockRange,
-        events: &mut Vec<Event>,
-    ) {
+    fn grant_lease(&mut self, key: JobKey, group: GroupId, blocks: BlockRange) {
         self.unschedule_job(key);
         let block_count = blocks.end - blocks.start;
         self.totals.lease_count += 1;
@@ -145,11 +123,6 @@ impl LedgerState {
             expires_at: self.compute_lease_expiry(),
         };
         (self.groups.entry(group).or_default()).insert_lease(token, lease, &self.parameters);
-        events.push(Event::Leased {
-            group,
-            token,
-            block_count,
-        });
     }
 
     /// Renews each due lease whose job no reporting candidate could lease again. The lease keeps its
@@ -193,14 +166,14 @@ impl LedgerState {
         expired.sort_unstable();
         for (_, key, group_id) in expired {
             events.push(Event::LeaseExpired(group_id));
-            self.schedule_job(key, Some(group_id), events);
+            self.schedule_job(key, Some(group_id));
         }
     }
 
     pub(super) fn apply_report(
         &mut self,
         worker: WorkerId,
-        report: GroupReport,
+        report: LoggedReport,
         events: &mut Vec<Event>,
     ) -> CommandResult {
         let (group_id, now) = (worker.group, self.time);
@@ -211,18 +184,14 @@ impl LedgerState {
         self.complete_rows(group_id, &report.batches.completions, events);
         let group = self.groups.entry(group_id).or_default();
         if report.term == 0 || (report.term, worker.member) != (group.term, group.coordinator) {
-            self.dispatch_queue(group_id, events);
+            self.dispatch_queue(group_id);
             return CommandResult::Group(self.build_group_record(group_id).into());
         }
         let released: Vec<_> = (report.releases.into_iter())
             .filter_map(|(token, reason)| Some((group.leases.remove(&token)?.key, reason)))
             .collect();
-        let mut lost_tokens = Vec::new();
         for token in report.renewals {
-            match group.leases.get_mut(&token) {
-                Some(lease) => lease.expires_at = expires_at,
-                None => lost_tokens.push(token),
-            }
+            (group.leases.entry(token)).and_modify(|lease| lease.expires_at = expires_at);
         }
         group.replace_offer(report.sequence, report.offer, report.health, now);
         // After the offer is replaced, so that a released job does not get lost triples again.
@@ -230,11 +199,10 @@ impl LedgerState {
             if let (ReleaseReason::Unsupported, Some(job)) = (reason, self.jobs.get_mut(&key)) {
                 job.use_attempts(group_id, self.parameters.max_attempt_count);
             }
-            self.schedule_job(key, None, events);
+            self.schedule_job(key, None);
         }
-        self.dispatch_queue(group_id, events);
+        self.dispatch_queue(group_id);
         CommandResult::Reported {
-            lost_tokens,
             live_rows: self.apply_batch_report(group_id, &report.batches),
         }
     }
@@ -248,7 +216,7 @@ impl LedgerState {
     }
 
     /// Returns the job that `result` completes when `group` reports it under `token`.
-    pub(super) fn find_grant(
+    fn find_grant(
         &self,
         group: GroupId,
         token: FencingToken,

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bulwark_admission::EndedJob;
 use bulwark_messages::ledger_api::{JobRecord, JobState};
 use bulwark_types::{
     job::{JobHeader, Outcome, SignedResult},
@@ -18,11 +17,7 @@ use crate::{
 };
 
 impl LedgerState {
-    pub(super) fn submit_job(
-        &mut self,
-        submission: Submission,
-        events: &mut Vec<Event>,
-    ) -> CommandResult {
+    pub(super) fn submit_job(&mut self, submission: Submission) -> CommandResult {
         let header = &submission.job.header;
         let (key, cutoff) = (JobKey::from(header), submission.cutoff);
         let (sequence, revision) = (submission.checked_sequence, submission.route_revision);
@@ -36,7 +31,7 @@ impl LedgerState {
             return CommandResult::BookChanged;
         }
         self.insert_job(submission.job, submission.fee_cents, cutoff, None);
-        self.schedule_job(key, None, events);
+        self.schedule_job(key, None);
         CommandResult::Admitted
     }
 
@@ -152,14 +147,6 @@ impl LedgerState {
     fn finish_job(&mut self, key: JobKey, state: JobState, events: &mut Vec<Event>) {
         let job = self.remove_job(key);
         let is_charged = self.count_terminal_state(&job, &state);
-        events.push(Event::Ended(EndedJob {
-            bank: key.bank,
-            block_count: job.job.block_count,
-            contributor_count: job.job.header.contributors.len(),
-            duration_ms: self.time.get_ms_since(job.admitted_at),
-            is_expired: matches!(state, JobState::Expired { .. }),
-            is_deferrable: self.is_deferrable(job.cutoff, job.admitted_at),
-        }));
         self.append_terminal_entry(job.build_record(state), Some(&job), events);
         let bank = self.banks.entry(key.bank).or_default();
         bank.account.settle_fee(job.fee_cents, is_charged);

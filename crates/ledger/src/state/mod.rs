@@ -39,7 +39,6 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_admission::EndedJob;
 use bulwark_consensus::AppliedEntry;
 use bulwark_messages::ledger_api::ShardTotals;
 use bulwark_types::{
@@ -62,12 +61,10 @@ pub use self::{
     batch_leases::CollectableJob,
     command::{NewJob, RowRefusal},
     forwarding::RuleCopy,
-    group::GroupLoad,
     holds::ClaimRefusal,
     imports::ImportPage,
     job::JobKey,
     job::LoggedJob,
-    job::LoggedLease,
     lease_assigner::{
         AssignedLease, Assignment, GroupCapacity, LeaseAssigner, LeaseRequest, LeaseSettings,
         ReadyRow,
@@ -146,15 +143,6 @@ pub struct LedgerState {
 pub enum Event {
     /// An entry for the terminal store. It is also the next callback of its bank.
     Terminal(Arc<TerminalEntry>),
-    /// A lease was granted.
-    Leased {
-        /// The leasing group.
-        group: GroupId,
-        /// The lease's token.
-        token: FencingToken,
-        /// The size of the lease's range.
-        block_count: u64,
-    },
     /// A group has a new batch lease.
     BatchLeased(GroupId),
     /// A row has a provisional result.
@@ -166,8 +154,6 @@ pub enum Event {
         /// The ledger time since its lease's entry.
         duration_ms: u64,
     },
-    /// A live job became terminal.
-    Ended(EndedJob),
     /// A lease ended without a result or a release.
     LeaseExpired(GroupId),
     /// A group has a new coordinator term.
@@ -274,7 +260,7 @@ impl LedgerState {
                 self.abandon_import(origin, heir);
                 CommandResult::Done
             }
-            Command::Submit(submission) => self.submit_job(submission, events),
+            Command::Submit(submission) => self.submit_job(submission),
             Command::GrantLease(command) => self.grant_batch_lease(&command, events),
             Command::CompleteRows { group, completions } => {
                 self.complete_rows(group, &completions, events);

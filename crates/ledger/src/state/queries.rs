@@ -1,25 +1,18 @@
 //! Reads of the state.
 
-use std::{
-    collections::BTreeMap,
-    ops::{Bound, Range},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::Range};
 
-use bulwark_messages::ledger_api::{
-    Account, GroupRecord, GroupReport, GroupStatus, JobRecord, ShardTotals,
-};
+use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals};
 use bulwark_types::{
-    ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
-    job::{Lease, SignedResult},
+    ids::{BankId, FencingToken, GroupId, PublicKey},
     sibling_register::SiblingRegister,
     time::Timestamp,
 };
 
 use super::{
-    GroupLoad, JobKey, LEASE_TICK_INTERVAL_MS, LedgerState, LoggedJob, LoggedLease, Parameters,
-    group::Group, leased_rows::LeasedRows,
+    JobKey, LEASE_TICK_INTERVAL_MS, LedgerState, Parameters, group::Group, leased_rows::LeasedRows,
 };
+use crate::command::LoggedReport;
 
 impl LedgerState {
     /// Returns the ledger time of the newest entry.
@@ -71,23 +64,6 @@ impl LedgerState {
     pub fn measure_live_bytes(&self, bank: BankId) -> (u64, u64) {
         let bank_bytes = self.banks.get(&bank).map_or(0, |bank| bank.live_bytes);
         (self.live_bytes, bank_bytes)
-    }
-
-    /// Iterates over the block count and the contributor count of each live job of `bank`.
-    pub fn list_live_job_sizes(&self, bank: BankId) -> impl Iterator<Item = (u64, usize)> {
-        let [first, last] = [0, u8::MAX].map(|byte| JobKey {
-            bank,
-            job_id: JobId([byte; 16]),
-        });
-        (self.jobs.range(first..=last))
-            .map(|(_, live)| (live.job.block_count, live.job.header.contributors.len()))
-    }
-
-    /// Iterates over the input digests of the live jobs that have replica `index` as a holder.
-    pub fn list_held_inputs(&self, index: u8) -> impl Iterator<Item = Digest> {
-        (self.jobs.values().filter_map(|live| live.job.inputs))
-            .filter(move |inputs| inputs.holder_mask >> index & 1 == 1)
-            .map(|inputs| inputs.digest)
     }
 
     /// Returns whether job `key` is admitted and not terminal.
@@ -188,9 +164,6 @@ impl LedgerState {
                 incarnation: group.incarnation,
                 leased_ends: group.leased_ends.clone().into_iter().collect(),
                 oldest_epoch: group.oldest_epoch,
-                live_leases: (group.leases.iter())
-                    .map(|(&token, lease)| (token, lease.blocks))
-                    .collect(),
                 live_batch_leases: Vec::new(),
             });
         GroupRecord {
@@ -207,37 +180,6 @@ impl LedgerState {
         (self.forced_recovery_ids.iter()).fold(0, |sum, id| sum ^ id)
     }
 
-    /// Iterates over the live leases of `group` above `after_token`, in token order.
-    pub fn list_leases(
-        &self,
-        group: GroupId,
-        after_token: FencingToken,
-    ) -> impl Iterator<Item = LoggedLease> {
-        let tokens = (Bound::Excluded(after_token), Bound::Unbounded);
-        (self.groups.get(&group).into_iter())
-            .flat_map(move |entry| entry.leases.range(tokens))
-            .map(move |(&token, lease)| Lease {
-                token,
-                group,
-                attempt: lease.attempt,
-                blocks: lease.blocks,
-                challenge: lease.challenge,
-                admission_revision: self.jobs[&lease.key].admission_revision,
-                job: self.jobs[&lease.key].job.clone(),
-            })
-    }
-
-    /// Returns the job that `result` would complete under `token`, and the key that must verify it.
-    pub fn find_completed_job(
-        &self,
-        group: GroupId,
-        token: FencingToken,
-        result: &SignedResult,
-    ) -> Option<(Arc<LoggedJob>, PublicKey)> {
-        let (key, _) = self.find_grant(group, token, result)?;
-        Some((self.jobs[&key].job.clone(), self.get_group_key(group)?))
-    }
-
     /// Returns the key that verifies the receipts of `group`.
     pub fn get_group_key(&self, group: GroupId) -> Option<PublicKey> {
         Some(self.groups.get(&group)?.key.as_ref()?.public_key)
@@ -249,7 +191,7 @@ impl LedgerState {
     }
 
     /// Returns whether `group` has no lease, and `report` only repeats its offer.
-    pub fn is_offer_unchanged(&self, group: GroupId, report: &GroupReport) -> bool {
+    pub fn is_offer_unchanged(&self, group: GroupId, report: &LoggedReport) -> bool {
         (self.groups.get(&group)).is_some_and(|group| {
             !group.has_leases()
                 && self.is_group_available(group, self.time)
@@ -262,17 +204,6 @@ impl LedgerState {
         cutoff.get_ms_since(now) > self.parameters.deferral_threshold_ms
     }
 
-    /// Iterates over the offer and the queue of each group.
-    pub fn list_group_loads(&self) -> impl Iterator<Item = GroupLoad> {
-        (self.groups.values()).map(|group| group.measure_load(Timestamp(u64::MAX)))
-    }
-
-    /// Returns the offer of `group`, and the part of its queue that precedes a job with `cutoff`.
-    pub fn measure_load_until(&self, group: GroupId, cutoff: Timestamp) -> GroupLoad {
-        (self.groups.get(&group))
-            .map_or_else(GroupLoad::default, |group| group.measure_load(cutoff))
-    }
-
     /// Iterates over the groups that have registered a key, as of ledger time `now`.
     pub fn list_group_statuses(&self, now: Timestamp) -> impl Iterator<Item = GroupStatus> {
         let registered = self
@@ -280,16 +211,17 @@ impl LedgerState {
             .iter()
             .filter_map(|(&id, group)| Some((id, group, group.key.as_ref()?)));
         registered.map(move |(id, group, key)| {
-            let load = group.measure_load(Timestamp(u64::MAX));
+            let stock_block_count = group.count_stock();
             GroupStatus {
                 group: id,
                 public_key: key.public_key,
-                is_available: load.has_quorum
-                    && (load.stock_block_count > 0 || load.production_blocks_per_second > 0)
-                    && self.measure_silence_ms(&load, now) < self.parameters.offer_lifetime_ms,
+                is_available: group.has_quorum()
+                    && (stock_block_count > 0 || group.health.production_blocks_per_second > 0)
+                    && self.measure_silence_ms(group, now) < self.parameters.offer_lifetime_ms,
                 coordinator: group.coordinator,
-                stock_block_count: load.stock_block_count,
-                leased_count: load.leased_count,
+                stock_block_count,
+                leased_count: (group.leases.len() + group.count_rows(LeasedRows::get_running_rows))
+                    as u32,
                 queued_count: (group.queue.len() + group.count_rows(LeasedRows::get_stalled_rows))
                     as u32,
                 health: group.build_health(),
@@ -297,13 +229,10 @@ impl LedgerState {
         })
     }
 
-    /// Returns the time since a group's newest offer, or since the ledger resumed if the group was
+    /// Returns the time since the newest offer of `group`, or since the ledger resumed if the group was
     /// reporting before the outage.
-    pub fn measure_silence_ms(&self, load: &GroupLoad, now: Timestamp) -> u64 {
-        self.measure_time_since_report(load.reported_at, now)
-    }
-
-    pub(super) fn measure_time_since_report(&self, reported_at: Timestamp, now: Timestamp) -> u64 {
+    pub(super) fn measure_silence_ms(&self, group: &Group, now: Timestamp) -> u64 {
+        let reported_at = group.reported_at;
         if self.suspended_at.get_ms_since(reported_at) < self.parameters.offer_lifetime_ms {
             now.get_ms_since(reported_at.max(self.resumed_at))
         } else {
@@ -313,7 +242,7 @@ impl LedgerState {
 
     /// Returns whether `group` can get a batch lease at ledger time `now`, if it has the blocks.
     pub(super) fn is_group_available(&self, group: &Group, now: Timestamp) -> bool {
-        let silence_ms = self.measure_time_since_report(group.reported_at, now);
+        let silence_ms = self.measure_silence_ms(group, now);
         group.report_sequence.is_some()
             && group.has_quorum()
             && group.offer.max_lease_count > 0

@@ -40,14 +40,8 @@ fn rows_lapse_singly_and_the_next_lease_fences_the_former() {
     let result = scenario.send_report(GROUPS[0], |report| {
         report.batches.completions = vec![build_completion(&first, 1)]
     });
-    let (lost_tokens, live_rows) = (Vec::new(), vec![(first.token, RowSet(0b01))]);
-    assert_eq!(
-        result,
-        CommandResult::Reported {
-            lost_tokens,
-            live_rows
-        }
-    );
+    let live_rows = vec![(first.token, RowSet(0b01))];
+    assert_eq!(result, CommandResult::Reported { live_rows });
     assert_eq!(scenario.append_tick(1), []);
 
     scenario.complete_row(&second, 0);

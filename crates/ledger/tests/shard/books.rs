@@ -1,17 +1,16 @@
-//! A shard admits no contribution from a replaced book, whatever the submitter sends.
+//! A shard admits no contribution from a replaced book, whatever an agent votes.
 
-use bulwark_messages::ledger_api::{BankRequest, BankResponse};
+use bulwark_messages::{
+    batch_api::Vote,
+    ledger_api::{BankRequest, BankResponse},
+};
 use bulwark_types::{
     book::{BookClaim, BookReport, NewestBook},
     ids::BankId,
-    job::SealedInput,
     time::Timestamp,
 };
 
-use crate::support::{
-    client::{BANK, Client, expect_variant},
-    wait_until,
-};
+use crate::support::client::{Client, expect_variant};
 
 const LENDER: BankId = BankId(3);
 
@@ -23,7 +22,7 @@ fn build_claim(as_of_ms: u64, digest_byte: u8) -> BookClaim {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn submitter_cannot_use_a_contribution_from_a_replaced_book() {
+async fn vote_from_a_replaced_book_admits_no_job() {
     let client = Client::create().await;
     let newest = Some(NewestBook {
         claim: build_claim(2, 1),
@@ -41,44 +40,23 @@ async fn submitter_cannot_use_a_contribution_from_a_replaced_book() {
         },
     ))
     .await;
-    let mut job = client.build_job(0, 60_000).await;
-    for (claim, is_current) in [
-        (build_claim(1, 1), false),
-        (build_claim(2, 2), false),
-        (build_claim(2, 1), true),
-    ] {
-        job.contributions[3] = SealedInput(claim.encode_prefix().into());
-        let response = wait_until(async || {
-            client.send_report(Vec::new()).await;
-            let response = client.submit_as_bank(BANK, job.clone()).await;
-            (!matches!(response, BankResponse::Overloaded { .. })).then_some(response)
-        })
-        .await;
-        if is_current {
-            expect_variant!(response, BankResponse::Job);
-            continue;
+    let submit_job = async |edit_vote: fn(&mut Vote)| {
+        (client.shard.batch_network.vote_edits.lock()).insert(LENDER.into(), edit_vote);
+        (client.submit_until_decided(&client.build_job(0, 3000).await)).await
+    };
+    let check_claims = async {
+        for response in [
+            submit_job(|vote| vote.book_claim = Some(build_claim(1, 1))).await,
+            submit_job(|vote| vote.book_claim = Some(build_claim(2, 2))).await,
+        ] {
+            let reason = expect_variant!(response, BankResponse::Unavailable);
+            assert!(reason.contains("the book of bank-03"), "{reason}");
         }
-        assert_eq!(
-            expect_variant!(response, BankResponse::OutdatedBooks),
-            [LENDER]
-        );
-
-        // The replicas have the inputs by now, but not under a manifest that omits the claim.
-        let mut request = bulwark_ledger::testing::build_submit_request(&job);
-        if let BankRequest::Submit {
-            job, stored_mask, ..
-        } = &mut request
-        {
-            std::sync::Arc::make_mut(job).book_claims[3] = None;
-            *stored_mask = 0b11111;
-        }
-        let response = client.call_as_bank(BANK, request).await;
-        assert!(
-            matches!(
-                response,
-                BankResponse::MissingCopies { .. } | BankResponse::Overloaded { .. }
-            ),
-            "{response:?}"
-        );
+        let response = submit_job(|vote| vote.book_claim = Some(build_claim(2, 1))).await;
+        expect_variant!(response, BankResponse::Job);
+    };
+    tokio::select! {
+        () = check_claims => {}
+        never = client.renew_leases_forever() => match never {},
     }
 }

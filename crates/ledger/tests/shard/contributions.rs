@@ -1,12 +1,13 @@
 //! What a contributor learns about the use of its contributions.
 
-use bulwark_ledger::testing::{build_job_id, build_report};
+use bulwark_ledger::testing::build_job_id;
+use bulwark_messages::batch_api::Vote;
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, ContributionSpan,
     ContributionUse::{self, *},
-    GroupRequest, HistoryBounds,
+    HistoryBounds,
 };
-use bulwark_types::{ids::BankId, job::Job, time::Timestamp};
+use bulwark_types::{ids::BankId, time::Timestamp};
 
 use crate::support::{
     REPLICA_INDEXES,
@@ -16,7 +17,7 @@ use crate::support::{
 
 pub const CONTRIBUTOR: BankId = BankId(1);
 const OUTSIDER: BankId = BankId(9);
-const TIMEOUT_MS: u64 = 1500;
+const TIMEOUT_MS: u32 = 1500;
 
 fn build_span(number: u64, since: Timestamp, last_deadline: Timestamp) -> ContributionSpan {
     ContributionSpan {
@@ -71,9 +72,11 @@ async fn lose_in_recovery<T>(client: &Client, operation: impl Future<Output = T>
 /// Submits job `number`, which is leased at once and then expires.
 async fn submit_leased_job(client: &Client, number: u64) -> ContributionSpan {
     let since = client.get_directory().await.ledger_time;
-    let deadline = client.submit_job(number, TIMEOUT_MS).await.header.deadline;
-    client.send_report(Vec::new()).await;
-    build_span(number, since, deadline)
+    let header = client.submit_job(number, TIMEOUT_MS).await.header;
+    ContributionSpan {
+        job_id: header.get_submission_id(),
+        ..build_span(number, since, header.deadline)
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -88,11 +91,11 @@ async fn contribution_is_unused_only_after_its_deadline_and_without_a_lease() {
         };
         assert_eq!(check_span(&client, CONTRIBUTOR, open_span).await, Pending);
     }
-    let later_retry = build_span(
-        0,
-        leased.last_deadline.add_ms(1),
-        leased.last_deadline.add_ms(2),
-    );
+    let later_retry = ContributionSpan {
+        since: leased.last_deadline.add_ms(1),
+        last_deadline: leased.last_deadline.add_ms(2),
+        ..leased
+    };
     for (bank, span, expected) in [
         (CONTRIBUTOR, leased, PossiblyUsed),
         (CONTRIBUTOR, absent, Unused),
@@ -104,39 +107,22 @@ async fn contribution_is_unused_only_after_its_deadline_and_without_a_lease() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn job_that_expires_in_the_queue_leaves_its_contributions_unused() {
+async fn check_that_one_bank_refuses_leaves_the_other_contributions_unused() {
     let client = Client::create().await;
+    let refuse_rows = |vote: &mut Vote| vote.input_digest = None;
+    (client.shard.batch_network.vote_edits.lock()).insert(BankId(2).into(), refuse_rows);
     let since = client.get_directory().await.ledger_time;
-    // The group's only lease slot goes to the first job, whose lease is renewed until the end.
-    let mut sequence = 0;
-    let mut renew_lease = async || {
-        let mut report = build_report(1, sequence, 1 << 40, 1);
-        report.renewals = Vec::from_iter(client.list_leases().await.iter().map(|l| l.token));
-        sequence += 1;
-        client.call_as_worker(GroupRequest::Report(report)).await;
+    let job = client.build_job(0, 3000).await;
+    let response = client.submit_until_decided(&job).await;
+    assert!(matches!(
+        response,
+        BankResponse::ContributorFailed(BankId(2), _)
+    ));
+    let span = ContributionSpan {
+        job_id: job.header.get_submission_id(),
+        ..build_span(0, since, job.header.deadline)
     };
-    let mut deadline = since;
-    for (number, timeout_ms) in [(0, 60_000), (1, 5000)] {
-        deadline = wait_until(async || {
-            renew_lease().await;
-            let job = client.build_job(number, timeout_ms).await;
-            match client.submit_as_bank(BANK, job).await {
-                BankResponse::Job(record) => Some(record.header.deadline),
-                _ => None,
-            }
-        })
-        .await;
-    }
-    let span = build_span(1, since, deadline);
-    let answer = wait_until(async || {
-        renew_lease().await;
-        Some(check_span(&client, CONTRIBUTOR, span).await).filter(|&usage| usage != Pending)
-    })
-    .await;
-    let totals = client.get_directory().await.totals;
-    // On a stalled host the first lease can lapse, and the second job then gets one.
-    assert!(answer == Unused || totals.lease_count > 1);
-    assert_eq!(totals.expired_count, 1);
+    assert_eq!(wait_for_answer(&client, CONTRIBUTOR, span).await, Unused);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -184,36 +170,29 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_recovery() {
     );
 }
 
-/// See `journal/bug-one-unit-buys-two-verdicts.md`.
+/// A contributor charges a unit for each recovery ID. See `journal/bug-one-unit-buys-two-verdicts.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "LEAK18: one contribution was admitted twice")]
-async fn contribution_of_a_lost_job_is_not_admitted_again() {
+async fn lost_job_is_admitted_again_only_with_votes_for_the_new_recovery_id() {
     let client = Client::create().await;
-    let is_admitted = async |job: &Job| {
-        wait_until(async || {
-            client.send_report(Vec::new()).await;
-            match client.submit_as_bank(BANK, job.clone()).await {
-                BankResponse::Overloaded { .. } => None,
-                response => Some(matches!(response, BankResponse::Job(_))),
-            }
-        })
-        .await
+    let run_job = async |job| {
+        expect_variant!(client.submit_until_decided(job).await, BankResponse::Job);
+        client.list_leases().await[0].lease.header.id.recovery_id
     };
-    let job = lose_in_recovery(&client, async {
-        let mut job = client.build_job(0, 60_000).await;
-        job.header.assign_unique_id();
-        assert!(is_admitted(&job).await);
-        job
-    })
-    .await;
+    let job = client.build_job(0, 60_000).await;
+    let former_id = lose_in_recovery(&client, run_job(&job)).await;
     let request = BankRequest::FindSubmission {
         submission_id: job.header.get_submission_id(),
         route_revision: 0,
     };
     let response = client.call_as_bank(BANK, request).await;
     assert!(matches!(response, BankResponse::NotFound));
-    assert!(
-        !is_admitted(&job).await,
-        "LEAK18: one contribution was admitted twice"
-    );
+    wait_until(async || {
+        client.claim_coordinator().await;
+        client.send_report(Vec::new()).await;
+        client.get_directory().await.groups[0]
+            .is_available
+            .then_some(())
+    })
+    .await;
+    assert_ne!(run_job(&job).await, former_id);
 }

@@ -127,7 +127,7 @@ async fn a_lease_expires_although_every_commit_is_slow() {
     };
     tokio::select! {
         () = delay_writes => panic!("the lease is live 40 s after its last renewal"),
-        () = wait_until(async || client.list_leases().await.is_empty().then_some(())) => {}
+        () = wait_until(async || { let leases = client.list_leases().await; (leases[0].lease.header.rows[0].attempt > 0 || client.get_directory().await.groups[0].leased_count == 0).then_some(()) }) => {}
     }
 }
 

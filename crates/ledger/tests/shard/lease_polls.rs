@@ -2,7 +2,7 @@
 
 use bulwark_messages::ledger_api::{GroupRequest, GroupResponse, PolledLeases};
 use bulwark_types::ids::FencingToken;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::support::client::{Client, expect_variant};
 
@@ -17,7 +17,7 @@ async fn each_lease_answers_one_of_the_waiting_polls() {
 }
 
 async fn check_waiting_polls(client: &Client) {
-    let request = GroupRequest::PollLeases {
+    let request = GroupRequest::PollBatchLeases {
         term: 1,
         after_token: FencingToken(0),
         wait_ms: 60_000,
@@ -26,27 +26,22 @@ async fn check_waiting_polls(client: &Client) {
     let mut polls = FuturesUnordered::from_iter((0..3).map(|_| send_poll()));
     let mut last_token = FencingToken(0);
     for number in 0..3 {
-        let wait_for_lease = async {
-            while let Some(response) = polls.next().await {
-                let GroupResponse::UpcomingJobs(_) = response else {
-                    return Some(response);
-                };
-                assert!(!polls.is_empty(), "the last poll is for the lease");
-                polls.push(send_poll());
-            }
-            None
-        };
-        let (response, record) = tokio::join!(wait_for_lease, client.submit_job(number, 60_000));
+        let (response, record) = tokio::join!(polls.next(), client.submit_job(number, 60_000));
         let PolledLeases {
             previous_token,
             leases,
             ..
-        } = expect_variant!(response.expect("a poll is left"), GroupResponse::Leases);
+        } = expect_variant!(
+            response.expect("a poll is left"),
+            GroupResponse::BatchLeases
+        );
         assert_eq!(previous_token, last_token);
-        assert!(leases.iter().all(|lease| lease.token > last_token));
-        let jobs = join_all(leases.iter().map(|lease| client.fetch_job(lease.job))).await;
-        assert!(jobs.iter().any(|job| job.header == record.header));
-        last_token = leases.last().expect("the poll has a lease").token;
+        let [committed] = &leases[..] else {
+            panic!("expected one lease, got {leases:?}");
+        };
+        assert!(committed.lease.token > last_token);
+        assert_eq!(committed.lease.build_job_header(0), Some(record.header));
+        last_token = committed.lease.token;
     }
 }
 
@@ -54,17 +49,19 @@ async fn check_waiting_polls(client: &Client) {
 async fn poll_that_times_out_names_the_last_lease_and_repeats_none() {
     let client = Client::create().await;
     client.submit_job(0, 60_000).await;
-    let request = GroupRequest::PollLeases {
+    let request = GroupRequest::PollBatchLeases {
         term: 1,
         after_token: FencingToken(0),
         wait_ms: 10,
     };
     let response = client.call_as_worker(request.clone()).await;
-    let expected_token = expect_variant!(response, GroupResponse::Leases).leases[0].token;
+    let expected_token = expect_variant!(response, GroupResponse::BatchLeases).leases[0]
+        .lease
+        .token;
     let response = client.call_as_worker(request).await;
     assert!(matches!(
         response,
-        GroupResponse::Leases(PolledLeases { previous_token, leases, .. })
+        GroupResponse::BatchLeases(PolledLeases { previous_token, leases, .. })
             if previous_token == expected_token && leases.is_empty()
     ));
 }

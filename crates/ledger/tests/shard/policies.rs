@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bulwark_messages::{
     heartbeat::Heartbeat,
-    ledger_api::{BankRequest, LedgerRequest, PolicyStatus},
+    ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse, PolicyStatus},
 };
 use bulwark_types::{
     ids::{AgentId, BankId, NodeId},
@@ -67,10 +67,20 @@ async fn is_admitted(client: &Client, version: u32, is_consortium_wide: bool) ->
     (subject.policy, subject.consortium_wide) = (policy.get_id(), is_consortium_wide);
     if is_consortium_wide {
         job.header.contributors = (0..BANK_COUNT).map(BankId).collect();
+        job.borrower.wrapped_keys = job.borrower.wrapped_keys.repeat(2);
     }
-    // Without inputs the job is never saved, so no later request is a retry.
-    job.contributions.clear();
-    !client.expect_rejection(job).await.contains("policy")
+    // A valid job that is too late gets 429 and is never saved, so no later request is a retry.
+    job.header.deadline = job.header.deadline.subtract_ms(60_000);
+    let request = LedgerRequest::Bank(Default::default(), BankRequest::SubmitCheck(job.into()));
+    match (client
+        .shard
+        .send_request(NodeId::Agent(BankId(0).into()), request))
+    .await
+    {
+        LedgerResponse::Bank(BankResponse::Overloaded { .. }) => true,
+        LedgerResponse::Rejected(reason) if reason.contains("policy") => false,
+        response => panic!("{response:?}"),
+    }
 }
 
 async fn list_admitted_versions(client: &Client, is_consortium_wide: bool) -> Vec<u32> {

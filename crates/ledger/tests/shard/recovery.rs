@@ -140,13 +140,13 @@ async fn a_restore_from_a_cut_off_leader_gives_no_second_result() {
     assert_eq!(client.get_account().await.refunded_count, kept.len() as u64);
 }
 
-/// An agent can build the job from a directory that it read before the shard had version 5.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restored_shard_admits_no_id_that_a_lost_job_may_have_had() {
     let client = Client::create().await;
     client.shard.wait_for_voters().await;
     restart_shard(&client, true).await;
-    let job = client.build_job(0, 60_000).await;
+    let mut job = client.build_job(0, 60_000).await;
+    job.header.document_revision = 0;
     let cause = client.expect_rejection(job).await;
-    assert!(cause.contains("needs a unique ID"), "{cause}");
+    assert!(cause.contains("a unique job_id"), "{cause}");
 }

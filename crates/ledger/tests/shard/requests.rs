@@ -1,12 +1,13 @@
 //! The life of a job, authorization and validation.
 
 use bulwark_ledger::testing::{build_job_id, build_report};
+use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, GroupRequest, JobState, LedgerRequest, LedgerResponse,
 };
 use bulwark_types::{
     ids::{BankId, Digest, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
-    job::{Job, MAX_SEALED_INPUT_BYTES, SealedInput},
+    job::JobHeader,
     time::Timestamp,
 };
 
@@ -21,16 +22,26 @@ use crate::support::{
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn job_is_charged_once_and_visible_to_its_bank_only() {
     let client = Client::create().await;
-    client.submit_job(0, 60_000).await;
+    let mut retry = client.build_job(0, 60_000).await;
+    client.submit_until_decided(&retry).await;
     let (polled, ()) = tokio::join!(client.get_job(BANK, 0, 60_000), client.run_jobs(0..1));
     let record = expect_variant!(polled, BankResponse::Job);
     client.check_history(1).await;
 
     // The retry's deadline has passed, so admission would refuse it.
-    let mut retry = client.build_job(0, 0).await;
+    let edit_header = |job: &mut CheckSubmission, edit: fn(&mut JobHeader)| {
+        job.header.job_id = job.header.get_submission_id();
+        edit(&mut job.header);
+        job.header.assign_unique_id();
+    };
+    edit_header(&mut retry, |header| {
+        header.deadline = header.deadline.subtract_ms(60_000)
+    });
     let response = client.submit_as_bank(BANK, retry.clone()).await;
     assert_eq!(expect_variant!(response, BankResponse::Job), record);
-    retry.header.request_digest = Digest::default();
+    edit_header(&mut retry, |header| {
+        header.request_digest = Digest::default()
+    });
     let response = client.submit_as_bank(BANK, retry).await;
     assert!(matches!(response, BankResponse::Conflict));
 
@@ -58,7 +69,7 @@ async fn wrongly_signed_job_expires_without_further_requests() {
     let leases = client.list_leases().await;
     let completions = leases
         .iter()
-        .map(|lease| Signer::new(2).complete_lease(lease));
+        .flat_map(|lease| Signer::new(2).complete_lease(lease));
     client.send_report(completions.collect()).await;
     let (_, record) = wait_until(async || client.poll_callbacks(BANK).await.pop()).await;
     assert!(
@@ -96,28 +107,29 @@ async fn no_read_after_the_cutoff_returns_a_live_job() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn invalid_submissions_save_nothing() {
     let client = Client::create().await;
-    type Edit = fn(&mut Job);
+    type Edit = fn(&mut CheckSubmission);
     let edits: [(&str, Edit); 11] = [
         ("cannot submit as", |job| job.header.submitter = BankId(1)),
-        ("contributors has 0", |job| job.header.contributors.clear()),
+        ("contributors has 0", |job| {
+            job.header.contributors.clear();
+            job.borrower.wrapped_keys.clear()
+        }),
         ("ascending", |job| job.header.contributors.reverse()),
         ("not a member bank", |job| {
             job.header.contributors[4] = BankId(99)
         }),
-        ("repeats group", |job| {
+        ("neither candidates", |job| {
             job.header.candidates.push(GroupId(0))
         }),
-        ("not a group of shard", |job| {
-            job.header.candidates.push(GroupId(9))
-        }),
+        ("timeout_ms is 0", |job| job.timeout_ms = 0),
         ("deadline", |job| job.header.deadline = Timestamp(u64::MAX)),
         ("policy_directory", |job| {
             job.header.policy_digest = Digest::default()
         }),
-        ("and policy \"default\" needs", |job| job.block_count += 1),
-        ("4 contributions", |job| drop(job.contributions.pop())),
-        ("sealed input", |job| {
-            job.application = SealedInput(vec![0; MAX_SEALED_INPUT_BYTES + 1].into())
+        ("request has 0 bytes", |job| job.request.0.clear()),
+        ("one wrapped key", |job| _ = job.borrower.wrapped_keys.pop()),
+        ("borrower is too long", |job| {
+            job.borrower.borrower.0 = vec![0; 1 << 16].into()
         }),
     ];
     for (expected_text, edit) in edits {
@@ -127,7 +139,8 @@ async fn invalid_submissions_save_nothing() {
         assert!(reason.contains(expected_text), "{reason}");
     }
     client.send_report(Vec::new()).await;
-    let late = client.build_job(0, 100).await;
+    let mut late = client.build_job(0, 100).await;
+    late.timeout_ms = 3000;
     assert!(matches!(
         client.submit_as_bank(BANK, late).await,
         BankResponse::Overloaded { .. }
@@ -241,23 +254,17 @@ async fn listings_and_totals_wait_for_a_decision_whose_commit_is_slow() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn concurrent_jobs_beyond_the_backlog_are_refused() {
     let client = Client::create().await;
-    let jobs = join_all((0..100).map(|number| client.build_job(number, 60_000))).await;
-    let responses = wait_until(async || {
-        (client.call_as_bank(BANK, BankRequest::Heartbeat(Default::default()))).await;
-        client.send_report(Vec::new()).await;
-        let submissions = jobs
-            .iter()
-            .map(|job| client.submit_as_bank(BANK, job.clone()));
-        let is_decided =
-            |response: &_| matches!(response, BankResponse::Job(_) | BankResponse::Backlogged);
-        Some(join_all(submissions).await).filter(|responses| responses.iter().all(is_decided))
-    })
-    .await;
-    let saved_count = (responses.iter())
-        .filter(|response| matches!(response, BankResponse::Job(_)))
-        .count();
-    // One cold group is assumed to finish 34 jobs in two thirds of the default timeout.
-    assert!((1..=35).contains(&saved_count), "{saved_count}");
+    let jobs = join_all((0..100).map(|number| client.build_job(number, 3000))).await;
+    client.send_report(Vec::new()).await;
+    let submissions = jobs.into_iter().map(|job| client.submit_as_bank(BANK, job));
+    let responses = tokio::select! {
+        responses = join_all(submissions) => responses,
+        never = client.renew_leases_forever() => match never {},
+    };
+    let is_refused = |response: &&_| matches!(response, BankResponse::Overloaded { .. });
+    // A group that has finished nothing gets three rows, and three more once those have expired.
+    let refused_count = responses.iter().filter(is_refused).count();
+    assert!((94..100).contains(&refused_count), "{refused_count}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,11 +1,10 @@
 //! What a shard answers about a key whose slot has moved away.
 
-use bulwark_ledger::testing::build_job_id;
 use bulwark_messages::{
     key_lookup::merge_lookups,
     ledger_api::{BankRequest, BankResponse},
 };
-use bulwark_types::ids::ShardId;
+use bulwark_types::ids::{JobId, ShardId};
 
 use crate::{
     policies::restart_shard,
@@ -14,8 +13,11 @@ use crate::{
 
 const TARGET: ShardId = ShardId(1);
 
-async fn find_submission(client: &Client, number: u64, route_revision: u64) -> BankResponse {
-    let submission_id = build_job_id(number);
+async fn find_submission(
+    client: &Client,
+    submission_id: JobId,
+    route_revision: u64,
+) -> BankResponse {
     (client.call_as_bank(
         BANK,
         BankRequest::FindSubmission {
@@ -32,6 +34,7 @@ async fn a_recovered_previous_owner_hides_no_later_job_of_a_key() {
     let client = Client::create().await;
     client.shard.wait_for_voters().await;
     client.run_jobs(0..1).await;
+    let first_job = client.submit_job(0, 60_000).await;
     let later_job = client.submit_job(1, 60_000).await;
     client.shard.install_revision(|_, record| {
         let result = (record.slots).rebalance_slots(
@@ -45,6 +48,8 @@ async fn a_recovered_previous_owner_hides_no_later_job_of_a_key() {
         client.shard.records.get_id().revision,
         client.build_job(2, 60_000).await,
     );
+    let ids = [&first_job.header, &later_job.header, &new_job.header]
+        .map(|header| header.get_submission_id());
     restart_shard(&client, true).await;
 
     assert!(matches!(
@@ -52,14 +57,14 @@ async fn a_recovered_previous_owner_hides_no_later_job_of_a_key() {
         BankResponse::Moved
     ));
     assert!(matches!(
-        find_submission(&client, 1, revision).await,
+        find_submission(&client, ids[1], revision).await,
         BankResponse::OutcomeLost(_)
     ));
-    for number in 0..3 {
-        let outdated = find_submission(&client, number, 0).await;
+    for id in ids {
+        let outdated = find_submission(&client, id, 0).await;
         assert!(matches!(outdated, BankResponse::Moved), "{outdated:?}");
         let mut responses = [
-            find_submission(&client, number, revision).await,
+            find_submission(&client, id, revision).await,
             BankResponse::Job(later_job.clone()),
         ];
         for _ in 0..2 {

@@ -8,7 +8,7 @@ use bulwark_consensus::{
 use bulwark_ledger::{
     BatchNetwork, ClusterView, Ledger, LedgerOptions, ShardEpochs, store::MemoryStore,
 };
-use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, SimulatedDisk};
+use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     REPLICA_COUNT,
@@ -284,8 +284,7 @@ impl World {
             },
             network: environment.clone(),
             batch_network: environment.clone(),
-            input_network: environment,
-            input_disk: Arc::new(SimulatedDisk::new(self.random.clone())),
+            relay_network: environment,
             store: self.replicas[usize::from(replica)].lock().store.clone(),
             records,
             get_view: Box::new(move || ClusterView {

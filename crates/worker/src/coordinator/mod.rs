@@ -21,7 +21,7 @@ use bulwark_messages::ledger_api::{
     GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer, PolledLeases,
 };
 use bulwark_types::{
-    batch::{CommittedLease, RowSet},
+    batch::RowSet,
     ids::{EpochId, FencingToken, WorkerId},
     job::BlockRange,
 };
@@ -165,7 +165,7 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         call: LedgerCall,
-        polled: PolledLeases<CommittedLease>,
+        polled: PolledLeases,
     ) {
         if !self.polls.record_response(call) {
             return;
@@ -330,9 +330,6 @@ impl Coordinator {
         let report = GroupReport {
             term: self.term,
             sequence: self.report_sequence,
-            completions: Vec::new(),
-            releases: Vec::new(),
-            renewals: Vec::new(),
             batches: self
                 .leases
                 .build_report(is_periodic, live_members.is_quorum()),

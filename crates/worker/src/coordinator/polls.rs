@@ -49,7 +49,7 @@ impl Polls {
     pub(super) fn order_leases(
         &mut self,
         call: LedgerCall,
-        polled: PolledLeases<CommittedLease>,
+        polled: PolledLeases,
         mut last_token: FencingToken,
     ) -> Vec<CommittedLease> {
         (self.early_leases.entry(polled.previous_token).or_default()).extend(polled.leases);

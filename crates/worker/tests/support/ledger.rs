@@ -20,7 +20,7 @@ use bulwark_messages::{
     ledger_api::{GroupRecord, GroupRequest, GroupResponse, JobState, PolledLeases, ReleaseReason},
 };
 use bulwark_types::{
-    batch::{BatchInput, BatchLease, CommittedLease, HashedInput, RowSet},
+    batch::{BatchInput, BatchLease, HashedInput, RowSet},
     ids::{Digest, GroupId, JobId, NodeId, ReplicaId, SeedTableId, ShardId, WorkerId},
     job::{JobHeader, SignedResult},
     time::Timestamp,
@@ -91,7 +91,7 @@ pub struct Ledger<C> {
     polls: Vec<(WorkerId, C, GroupRequest, Duration)>,
 }
 
-pub type LeaseFilter = Box<dyn FnMut(&PolledLeases<CommittedLease>) -> bool>;
+pub type LeaseFilter = Box<dyn FnMut(&PolledLeases) -> bool>;
 
 impl<C> Ledger<C> {
     /// Ledger time is `origin` plus each method's `now`.
@@ -306,7 +306,6 @@ impl<C> Ledger<C> {
                 self.append_entry(now, &[Command::CompleteRows { group, completions }]);
                 return (self.responses).push((worker, call, GroupResponse::SharesReceived));
             }
-            GroupRequest::PollLeases { .. } | GroupRequest::FetchInputs(_) => return,
             GroupRequest::RegisterKey(key) => Command::RegisterKey { group, key },
             GroupRequest::ClaimCoordinator {
                 previous_term,
@@ -324,18 +323,15 @@ impl<C> Ledger<C> {
                         self.releases.push(*release);
                     }
                 }
-                Command::Report { worker, report }
+                Command::Report {
+                    worker,
+                    report: report.into(),
+                }
             }
         };
         let response = match self.append_entry(now, &[command]) {
             Some(CommandResult::Group(record)) => GroupResponse::Group(*record),
-            Some(CommandResult::Reported {
-                lost_tokens,
-                live_rows,
-            }) => GroupResponse::Reported {
-                lost_tokens,
-                live_rows,
-            },
+            Some(CommandResult::Reported { live_rows }) => GroupResponse::Reported { live_rows },
             result => panic!("{result:?} is no response to a worker"),
         };
         self.responses.push((worker, call, response));

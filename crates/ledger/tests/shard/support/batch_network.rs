@@ -1,10 +1,10 @@
 //! Agents that vote at once, and members that only record what the leader sends them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_consensus::NetworkError;
 use bulwark_ledger::BatchNetwork;
-use bulwark_messages::batch_api::{CollectionResponse, MemberMessage};
+use bulwark_messages::batch_api::{CollectionResponse, MemberMessage, Vote};
 use bulwark_types::{
     ids::{AgentId, WorkerId},
     wire,
@@ -15,11 +15,15 @@ use parking_lot::Mutex;
 
 use super::banks::answer_collection;
 
+type VoteEdit = fn(&mut Vote);
+
 #[derive(Default)]
 pub struct RecordingNetwork {
     pub member_messages: Mutex<Vec<(WorkerId, MemberMessage)>>,
     /// The agents that vote for an input which they return to nobody.
     pub withholding_agents: Mutex<Vec<AgentId>>,
+    /// What replaces a part of an agent's votes.
+    pub vote_edits: Mutex<BTreeMap<AgentId, VoteEdit>>,
 }
 
 impl BatchNetwork for RecordingNetwork {
@@ -33,6 +37,11 @@ impl BatchNetwork for RecordingNetwork {
         let mut response = answer_collection(request);
         if let CollectionResponse::Input(input) = &mut response {
             input.take_if(|_| self.withholding_agents.lock().contains(&agent));
+        }
+        if let CollectionResponse::Vote(vote) = &mut response
+            && let Some(edit_vote) = self.vote_edits.lock().get(&agent)
+        {
+            edit_vote(vote);
         }
         Box::pin(ready(Ok(wire::encode(&response))))
     }

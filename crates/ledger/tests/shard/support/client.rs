@@ -5,27 +5,24 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use bulwark_ledger::testing::{
-    apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
-};
-use bulwark_messages::batch_api::CheckSubmission;
+use bulwark_ledger::testing::{build_callback_poll, build_job_id, build_report};
 use bulwark_messages::ledger_api::{
     Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupKey,
     GroupRequest, GroupResponse, JobRecord, JobScan, JobState, LedgerRequest, LedgerResponse,
     REPORT_INTERVAL_MS,
 };
-use bulwark_transport::HolderSelector;
+use bulwark_messages::{batch_api::CheckSubmission, lease_api::RowCompletion};
 use bulwark_types::{
+    batch::CommittedLease,
     ids::{BankId, FencingToken, GroupId, NodeId, WorkerId},
-    job::{InputLocation, Job, Lease, SignedResult},
     time::Timestamp,
 };
-use futures::{FutureExt, future::join_all};
+use futures::future::join_all;
 
 use super::{Shard, banks::build_submission, signer::Signer, wait_until};
 
@@ -50,6 +47,7 @@ pub struct Client {
     pub shard: Shard,
     pub signer: Signer,
     report_count: AtomicU64,
+    coordinator_term: AtomicU64,
 }
 
 impl Client {
@@ -63,19 +61,28 @@ impl Client {
             shard: Shard::create().await,
             signer,
             report_count: AtomicU64::new(0),
+            coordinator_term: AtomicU64::new(0),
         };
         for member in 0..3 {
             client
                 .vote_for_key(WorkerId { member, ..WORKER }, &client.signer)
                 .await;
         }
+        client.claim_coordinator().await;
         client
-            .call_as_worker(GroupRequest::ClaimCoordinator {
-                previous_term: 0,
-                incarnation: 7,
-            })
-            .await;
-        client
+    }
+
+    fn get_term(&self) -> u64 {
+        self.coordinator_term.load(Ordering::Relaxed)
+    }
+
+    pub async fn claim_coordinator(&self) {
+        let claim = GroupRequest::ClaimCoordinator {
+            previous_term: self.get_term(),
+            incarnation: 7 + self.get_term(),
+        };
+        let record = expect_variant!(self.call_as_worker(claim).await, GroupResponse::Group);
+        self.coordinator_term.store(record.term, Ordering::Relaxed);
     }
 
     pub async fn call_as_bank(&self, bank: BankId, request: BankRequest) -> BankResponse {
@@ -86,30 +93,25 @@ impl Client {
         expect_variant!(response.await, LedgerResponse::Bank)
     }
 
-    pub async fn submit_as_bank(&self, bank: BankId, job: Job) -> BankResponse {
-        let response = self.shard.submit_job(bank, &job, &Default::default()).await;
-        expect_variant!(response, LedgerResponse::Bank)
+    pub async fn submit_as_bank(&self, bank: BankId, job: CheckSubmission) -> BankResponse {
+        (self.call_as_bank(bank, BankRequest::SubmitCheck(job.into()))).await
+    }
+
+    /// Repeats `job`, each time after a report of the group, until the answer is not a 429.
+    pub async fn submit_until_decided(&self, job: &CheckSubmission) -> BankResponse {
+        wait_until(async || {
+            self.send_report(Vec::new()).await;
+            let response = self.submit_as_bank(job.header.submitter, job.clone()).await;
+            (!matches!(response, BankResponse::Overloaded { .. })).then_some(response)
+        })
+        .await
     }
 
     /// Returns the reason for which the ledger rejects `job`.
-    pub async fn expect_rejection(&self, job: Job) -> String {
-        let response = self.shard.submit_job(BANK, &job, &Default::default()).await;
+    pub async fn expect_rejection(&self, job: CheckSubmission) -> String {
+        let request = LedgerRequest::Bank(Default::default(), BankRequest::SubmitCheck(job.into()));
+        let response = (self.shard.send_request(NodeId::Agent(BANK.into()), request)).await;
         expect_variant!(response, LedgerResponse::Rejected)
-    }
-
-    pub async fn fetch_job(&self, inputs: InputLocation) -> Arc<Job> {
-        let request = LedgerRequest::Group(GroupRequest::FetchInputs(inputs));
-        let caller = NodeId::Worker(WORKER);
-        let fetch_copy =
-            |index| (self.shard.send_to_replica(index, caller, request.clone())).boxed();
-        let selector = HolderSelector::new(0);
-        match selector
-            .fetch_inputs(0, inputs.holder_mask, &fetch_copy)
-            .await
-        {
-            Some(LedgerResponse::Group(GroupResponse::Inputs(_, job))) => job,
-            response => panic!("expected Inputs, got {response:?}"),
-        }
     }
 
     pub async fn call_as_worker(&self, request: GroupRequest) -> GroupResponse {
@@ -193,47 +195,64 @@ impl Client {
             .await;
     }
 
-    pub async fn build_job(&self, number: u64, timeout_ms: u64) -> Job {
-        let deadline = self.get_directory().await.ledger_time.add_ms(timeout_ms);
-        apply_default_policy(build_job(number, BANK, &[WORKER.group], deadline, 64))
+    /// Returns a check that names five banks.
+    pub async fn build_job(&self, number: u64, timeout_ms: u32) -> CheckSubmission {
+        self.build_bank_job(BANK, number, timeout_ms).await
     }
 
-    pub async fn send_report(&self, completions: Vec<(FencingToken, SignedResult)>) {
+    pub async fn build_bank_job(
+        &self,
+        bank: BankId,
+        number: u64,
+        timeout_ms: u32,
+    ) -> CheckSubmission {
+        let now = self.get_directory().await.ledger_time;
+        let mut job = Arc::unwrap_or_clone(build_submission(number, bank, 5, now, timeout_ms));
+        (job.header.subject.as_mut().expect("a subject")).consortium_wide = false;
+        job
+    }
+
+    pub async fn send_report(&self, completions: Vec<RowCompletion>) {
         let sequence = self.report_count.fetch_add(1, Ordering::Relaxed);
-        let mut report = build_report(1, sequence, 1 << 40, 1000);
-        report.completions = completions;
+        let mut report = build_report(self.get_term(), sequence, 1 << 40, 1000);
+        report.batches.completions = completions;
         self.call_as_worker(GroupRequest::Report(report)).await;
     }
 
     /// Renews every live lease at the interval of a coordinator.
     pub async fn renew_leases_forever(&self) -> Infallible {
         loop {
-            let response = self.call_as_worker(GroupRequest::GetGroup).await;
-            let leases = expect_variant!(response, GroupResponse::Group).live_leases;
+            let leases = self.list_leases().await;
             let sequence = self.report_count.fetch_add(1, Ordering::Relaxed);
-            let mut report = build_report(1, sequence, 1 << 40, 1000);
-            report.renewals = leases.into_iter().map(|(token, _)| token).collect();
+            let mut report = build_report(self.get_term(), sequence, 1 << 40, 1000);
+            report.batches.renewals = (leases.iter())
+                .map(|committed| (committed.lease.token, committed.admitted_rows))
+                .collect();
             self.call_as_worker(GroupRequest::Report(report)).await;
             tokio::time::sleep(Duration::from_millis(REPORT_INTERVAL_MS)).await;
         }
     }
 
-    pub async fn list_grants(&self) -> Vec<Lease<InputLocation>> {
-        let request = GroupRequest::PollLeases {
-            term: 1,
+    /// Returns the leases of the jobs that need a result.
+    pub async fn list_leases(&self) -> Vec<CommittedLease> {
+        let request = GroupRequest::PollBatchLeases {
+            term: self.get_term(),
             after_token: FencingToken(0),
             wait_ms: 0,
         };
-        expect_variant!(self.call_as_worker(request).await, GroupResponse::Leases).leases
+        expect_variant!(
+            self.call_as_worker(request).await,
+            GroupResponse::BatchLeases
+        )
+        .leases
     }
 
-    pub async fn list_leases(&self) -> Vec<Lease> {
-        let fetch = async |lease: Lease<_>| lease.replace_job(self.fetch_job(lease.job).await);
-        join_all(self.list_grants().await.into_iter().map(fetch)).await
-    }
-
-    pub async fn submit_job(&self, number: u64, timeout_ms: u64) -> JobRecord {
+    /// Submits the result of [`Self::build_job`], unless job `number` exists.
+    pub async fn submit_job(&self, number: u64, timeout_ms: u32) -> JobRecord {
         wait_until(async || {
+            if let BankResponse::Job(record) = self.get_job(BANK, number, 0).await {
+                return Some(record);
+            }
             self.send_report(Vec::new()).await;
             let job = self.build_job(number, timeout_ms).await;
             match self.submit_as_bank(BANK, job).await {
@@ -265,19 +284,21 @@ impl Client {
 
     /// Submits the jobs `numbers`, and completes all live jobs.
     pub async fn run_jobs(&self, numbers: Range<u64>) {
-        join_all(numbers.map(|number| self.submit_job(number, 60_000))).await;
-        wait_until(async || {
+        let is_submitted = AtomicBool::new(false);
+        let submit_jobs = async {
+            join_all(numbers.map(|number| self.submit_job(number, 60_000))).await;
+            is_submitted.store(true, Ordering::Relaxed);
+        };
+        let complete_jobs = wait_until(async || {
             let leases = self.list_leases().await;
-            self.send_report(
-                leases
-                    .iter()
-                    .map(|lease| self.signer.complete_lease(lease))
-                    .collect(),
-            )
-            .await;
-            (self.get_account().await.held_count == 0).then_some(())
-        })
-        .await;
+            let completions = leases
+                .iter()
+                .flat_map(|lease| self.signer.complete_lease(lease));
+            self.send_report(completions.collect()).await;
+            (is_submitted.load(Ordering::Relaxed) && self.get_account().await.held_count == 0)
+                .then_some(())
+        });
+        tokio::join!(submit_jobs, complete_jobs);
     }
 
     /// Checks that the jobs `0..job_count` have each succeeded once, with a valid signature.

@@ -9,36 +9,28 @@ mod store;
 
 use std::{
     collections::BTreeMap,
-    convert::Infallible,
     path::PathBuf,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU8, Ordering},
-    },
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::Duration,
 };
 
 use bulwark_consensus::{
     Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
 };
-use bulwark_ledger::{
-    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs, store::DiskStore,
-};
-use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
+use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, ShardEpochs, store::DiskStore};
+use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse};
 use bulwark_sealing::testing::TestCluster;
-use bulwark_transport::{HolderSelector, RecordStore};
+use bulwark_transport::RecordStore;
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, NodeId, ReplicaId, ShardId},
-    job::Job,
-    outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
     record::ClusterRecord,
     testing::{build_first_record, derive_tls_key, pin_replica_keys, revise_record},
     topology::Topology,
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -155,7 +147,6 @@ impl Shard {
             disk: environment.disk,
             write_lock: self.write_lock.clone(),
         });
-        let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY);
         let network = Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas)));
         let (record, topology) = (self.records.get_record(), self.view.read().topology.clone());
         let epochs = ShardEpochs {
@@ -173,8 +164,7 @@ impl Shard {
             environment,
             network: network.clone(),
             batch_network: self.batch_network.clone(),
-            input_network: network,
-            input_disk: Arc::new(input_disk.expect("a usable directory")),
+            relay_network: network,
             store: Arc::new(store::StallableStore {
                 store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
                 is_stalled: self.store_stalls[usize::from(index)].clone(),
@@ -248,7 +238,6 @@ impl Shard {
         // Cancelled writes hold the locks of the log and the store until they end.
         let directory = self.get_directory(index);
         drop(Environment::open(&directory));
-        drop(FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY));
         wait_until(async || DiskStore::open(&directory).ok()).await;
         result
     }
@@ -270,46 +259,6 @@ impl Shard {
                 .all(|ledger| ledger.is_voter())
         };
         wait_until(async || are_voters().then_some(())).await;
-    }
-
-    /// Submits `job` as an agent of `bank` does.
-    pub async fn submit_job(
-        &self,
-        bank: BankId,
-        job: &Job,
-        statements: &BTreeMap<BankId, OutageStatement>,
-    ) -> LedgerResponse {
-        let (caller, stored_mask) = (NodeId::Agent(bank.into()), AtomicU8::new(0));
-        let submit = || {
-            let request = LedgerRequest::Bank(
-                Default::default(),
-                BankRequest::Submit {
-                    job: job.build_manifest().into(),
-                    route_revision: 0,
-                    stored_mask: stored_mask.load(Ordering::Relaxed),
-                    statements: statements.clone(),
-                },
-            );
-            self.send_request(caller, request).map(Ok::<_, Infallible>)
-        };
-        let copy = LedgerRequest::StoreInputs(job.clone().into());
-        let store_copy = |index| self.send_to_replica(index, caller, copy.clone()).boxed();
-        let selector = HolderSelector::new(0);
-        let Ok(response) = selector
-            .submit_job(0, &store_copy, &stored_mask, submit)
-            .await;
-        response
-    }
-
-    /// Returns `None` if the replica is stopped.
-    pub async fn send_to_replica(
-        &self,
-        index: ReplicaIndex,
-        caller: NodeId,
-        request: LedgerRequest,
-    ) -> Option<LedgerResponse> {
-        let ledger = self.replicas.read().get(&index).cloned()?;
-        Some(ledger.handle_request(caller, request).await)
     }
 
     /// Repeats `request` until a leader answers it.

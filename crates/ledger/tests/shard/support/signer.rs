@@ -1,15 +1,14 @@
 //! A single Ed25519 key in place of a group's threshold key. Its signatures verify alike.
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use bulwark_ledger::testing::{build_completion, build_result};
+use bulwark_ledger::testing::build_completion;
 use bulwark_messages::{
-    lease_api::{LeaseShares, RowShare},
+    lease_api::{LeaseShares, RowCompletion, RowShare},
     ledger_api::GroupKey,
 };
 use bulwark_types::{
-    batch::{BatchLease, RowSet},
-    ids::{FencingToken, PublicKey},
-    job::{Lease, SignedResult},
+    batch::{BatchLease, CommittedLease, RowSet},
+    ids::PublicKey,
     receipt::build_signing_input,
 };
 
@@ -54,15 +53,14 @@ impl Signer {
     }
 
     #[allow(dead_code, reason = "shard_benchmark shares this file")]
-    pub fn complete_lease(&self, lease: &Lease) -> (FencingToken, SignedResult) {
-        let mut result = build_result(lease);
-        let message = build_signing_input(
-            &lease.job.header,
-            lease.group,
-            lease.attempt,
-            &result.outcome,
-        );
-        result.signature = self.0.sign(message.as_bytes()).as_ref().to_vec().into();
-        (lease.token, result)
+    pub fn complete_lease(&self, committed: &CommittedLease) -> Vec<RowCompletion> {
+        let [shares, ..] = self.sign_rows(&committed.lease, committed.admitted_rows);
+        let build_completion = |row: RowShare| RowCompletion {
+            token: shares.token,
+            row_index: row.row_index,
+            outcome: row.outcome,
+            signature: [row.group_commitment, row.share].concat().into(),
+        };
+        shares.rows.iter().copied().map(build_completion).collect()
     }
 }

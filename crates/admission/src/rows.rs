@@ -10,7 +10,7 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-use super::{
+use crate::{
     constants::MAX_PENDING_ROW_COUNT,
     queue::{FairQueue, QueuedRow, RowClass, RowDemand},
 };

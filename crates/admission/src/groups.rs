@@ -6,7 +6,7 @@
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::GroupId, time::Timestamp};
 
-use super::{
+use crate::{
     constants::{
         BASE_DELAY_FACTOR, FSYNC_COUNT, GENERATION_MS, GENERATION_STOCK_FRACTION,
         INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,

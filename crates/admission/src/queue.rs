@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, time::Timestamp};
 
-use super::{
+use crate::{
     constants::{
         FAIR_WAIT_FRACTION, FULL_SHARE_MS, LATE_REVIEW_AGES_MS, MARGIN_FACTOR, MAX_WAIT_FRACTION,
         MEMORY_MS, MIN_BANK_QUEUE_LENGTH, MIN_SHARE_MS, OVERDUE_WAIT_FRACTION,

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, mem};
 
 use bulwark_types::time::Timestamp;
 
-use super::{
+use crate::{
     constants::{
         BASE_DELAY_FACTOR, MAX_BASE_DELAY_MS, MAX_TARGET_MS, MEMORY_MS, MIN_QUEUE_MS, PROOF_MS,
         QUEUE_DELAY_FACTOR, QUEUE_MS, ROUND_TRIP_COUNT, SMOOTHING_MS,

@@ -5,7 +5,7 @@
 
 use bulwark_types::time::Timestamp;
 
-use super::{
+use crate::{
     constants::{
         MARGIN_FACTOR, MEMORY_MS, REVIEW_INTERVAL_MS, REVIEW_MS, STEADY_LOAD_FACTOR,
         SUPPLY_SMOOTHING_MS,

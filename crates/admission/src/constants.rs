@@ -91,6 +91,8 @@ pub const PRIORITY_SHARES: f64 = 0.6;
 /// Bounds the pending rows, of about 2 kB each. A bank may have as many as remain free.
 pub const MAX_PENDING_ROW_COUNT: usize = 1 << 16;
 
+/// When a refused request should be repeated: once the queue that refused it has been served.
+pub const RETRY_AFTER_MS: u32 = 500;
 /// A bank that has sent no vote for this long is not a bottleneck. See [`crate::Scheduler::suspend_row`].
 pub const SILENT_BANK_MS: u64 = 250;
 

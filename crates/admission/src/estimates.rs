@@ -4,7 +4,7 @@
 
 use bulwark_types::time::Timestamp;
 
-use super::constants::{MAX_INTERVAL_MS, MEMORY_MS, SMOOTHING_MS};
+use crate::constants::{MAX_INTERVAL_MS, MEMORY_MS, SMOOTHING_MS};
 
 /// Returns the part of a sample's weight that remains after `elapsed_ms`.
 pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
