@@ -23,3 +23,6 @@ the exact denial, and the second adds an exact count for another budget. `fence_
 
 Each batch states the ledger's history, so `Denial::NeedsHistory` is gone, and with it one assertion of `retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id`.
 The journal's tests had used the former path's requests, without a recovery ID. With a batch's, two tests of the import failed: a retry across the upgrade cost a second unit. That is fixed, and both are unchanged.
+
+`lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_the_journal` failed once, by a fault of its own. It waited for the emptied agent with `wait_until_ready`, which accepts a degraded process,
+and so killed the sibling about 20 ms after resuming it, before any exchange. The agent rightly refused. The test now waits for a 200 from `/readyz`, and also asserts the reason of the next refusal.

@@ -13,7 +13,7 @@ use crate::{
     support::{
         BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_small_options,
         desk::{Desk, assert_approved, build_request},
-        fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
+        fetch_metric, fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
         webhook::Webhook,
     },
 };
@@ -43,6 +43,15 @@ pub async fn start_agent(cluster: &LocalCluster, agent: NodeId) {
         .wait_until_process_ready(agent, TIMEOUT)
         .await
         .unwrap();
+}
+
+/// Waits until `agent` has no fault either, which `start_agent` and `wait_until_ready` accept.
+pub async fn wait_for_catch_up(cluster: &LocalCluster, agent: NodeId) {
+    let admin_url = &cluster.get_process(agent).unwrap().admin_url;
+    wait_until("the agent has caught up", async || {
+        fetch_readiness(admin_url).await == Some(true)
+    })
+    .await;
 }
 
 /// Returns the output of `bulwark journal export`, which must find no gap.
@@ -181,9 +190,12 @@ async fn lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_
     );
 
     cluster.signal_process(second, Signal::CONT).unwrap();
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_for_catch_up(&cluster, first).await;
     cluster.kill_process(second).unwrap();
-    assert_eq!(count_verdicts(&desk, "b-1").await, 0);
+    assert_eq!(
+        exhaust_budget_of_one_bank(&desk, "caught up", "b-1").await,
+        (0, "budget_exhausted".into())
+    );
     assert_eq!(count_verdicts(&desk, "b-2").await, QUERY_COUNT);
 
     // The second agent is fenced for that budget, whose charges it lacks. It has its share of the others.

@@ -13,7 +13,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::{
-    agents::{connect_desks, start_agent},
+    agents::{connect_desks, start_agent, wait_for_catch_up},
     support::{
         CSV_HEADER, TIMEOUT, Workspace, build_small_options, desk::Desk, parse_node,
         run_successfully, wait_for_fault, wait_until,
@@ -308,7 +308,7 @@ async fn holds_outlast_the_loss_of_an_agent_or_a_shard_and_are_refused_without_b
     // The agent's own checks need no query budget, which the lost disk has stopped.
     assert!(!is_approved(&first_desk, &build_quote("b-fenced")).await);
     start_agent(&cluster, second).await;
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_for_catch_up(&cluster, second).await;
     assert_held("b-fenced").await;
 
     list_replicas(1)
@@ -369,6 +369,7 @@ async fn sole_agent_restarts_during_a_shard_outage_unless_its_disk_is_lost() {
         .into_iter()
         .for_each(|replica| _ = cluster.spawn_process(replica).unwrap());
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_for_catch_up(&cluster, agent).await;
     assert_held().await;
     let page: Value = lender.fetch_json("/v1/holds?limit=5").await;
     let rest: Value = lender
