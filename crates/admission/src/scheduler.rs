@@ -402,7 +402,9 @@ impl<K: Copy + Ord> Scheduler<K> {
                 .filter(|row| row.demand.class != RowClass::Saved)
             {
                 let can_supply = |supply: &GroupSupply| {
-                    supply.can_supply(row.demand.block_count) && is_permitted(row.key, supply.group)
+                    (supply.can_supply(row.demand.block_count)
+                        || self.has_recent_batch(supply.group))
+                        && is_permitted(row.key, supply.group)
                 };
                 let last_start = row.demand.cutoff.subtract_ms(required_ms as u64);
                 let wait_end = row.compute_wait_end();
@@ -421,6 +423,13 @@ impl<K: Copy + Ord> Scheduler<K> {
                 return rows;
             }
         }
+    }
+
+    /// Returns whether `group` has had a batch within [`MEMORY_MS`]. If it now has neither stock nor production, it
+    /// is probably replacing a member or its coordinator.
+    fn has_recent_batch(&self, group: GroupId) -> bool {
+        (self.last_batches.get(&group))
+            .is_some_and(|batch| self.now < batch.formed_at.add_ms(MEMORY_MS as u64))
     }
 
     /// Returns the index of the least utilized group that can take a leading row. A row that none can take

@@ -129,6 +129,38 @@ fn row_gets_only_a_permitted_group_and_only_an_unsaved_row_is_refused_without_on
 }
 
 #[test]
+fn row_waits_for_interrupted_generation_until_three_seconds_after_the_last_batch() {
+    let interrupted_group = GroupSupply {
+        production_blocks_per_second: 0,
+        ..build_group(0, 0)
+    };
+    for (elapsed_ms, group, expected_decision) in [
+        (2999, build_group(0, 1), build_batch(0, &[1])),
+        (
+            3000,
+            interrupted_group,
+            Decision::Refuse(1, Refusal::NoGroup),
+        ),
+    ] {
+        let demand = build_demand(0, 40_000, RowClass::New);
+        let scheduler = &mut create_scheduler([demand]);
+        assert_eq!(
+            poll_at(scheduler, &[build_group(0, 1)], 0),
+            [build_batch(0, &[0])]
+        );
+        scheduler.remove_row(0);
+        scheduler.enqueue_row(1, demand, START.add_ms(100));
+        for time_ms in [100, 2900] {
+            assert_eq!(poll_at(scheduler, &[interrupted_group], time_ms), []);
+        }
+        assert_eq!(
+            poll_at(scheduler, &[group], elapsed_ms),
+            [expected_decision]
+        );
+    }
+}
+
+#[test]
 fn small_rows_leave_the_stock_for_which_a_large_row_waits() {
     let large_demand = RowDemand {
         block_count: 7 * BLOCK_COUNT,
