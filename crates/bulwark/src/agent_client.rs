@@ -179,6 +179,25 @@ impl AgentClient {
         .await
     }
 
+    /// Submits once, to the first agent, and waits for the terminal state for a limited time.
+    pub async fn submit_and_wait(
+        &self,
+        idempotency_key: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<(StatusCode, serde_json::Map<String, serde_json::Value>)> {
+        let url = format!("{}/v1/checks?wait_ms={LONG_POLL_MS}", self.base_urls[0]);
+        let response = (self.http.post(url).bearer_auth(self.api_token.expose()))
+            .header("Idempotency-Key", idempotency_key)
+            .json(body)
+            .send()
+            .await?;
+        // A proxy's error has no JSON body.
+        Ok(match response.status() {
+            StatusCode::ACCEPTED => (StatusCode::ACCEPTED, response.json().await?),
+            status => (status, response.json().await.unwrap_or_default()),
+        })
+    }
+
     pub async fn fetch_job(&self, job_id: JobId) -> anyhow::Result<JobDocument> {
         self.fetch_json(&format!("/v1/checks/{job_id}")).await
     }

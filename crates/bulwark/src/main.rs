@@ -3,6 +3,7 @@
 mod adopt;
 mod agent_client;
 mod authority;
+mod batch;
 mod book;
 mod check_upgrade;
 mod checks;
@@ -41,6 +42,8 @@ enum Command {
     Bench(Box<bulwark_harness::BenchArguments>),
     /// Submit a check and print its job document.
     Submit(checks::SubmitArguments),
+    /// Run a file of checks on spare capacity, and save their results.
+    Batch(batch::BatchArguments),
     /// Print the job document of a check.
     Status(checks::StatusArguments),
     /// Check a job document's receipt and verdict offline.
@@ -108,6 +111,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Up(arguments) => runtime::block_on(up::run_cluster(arguments))?,
         Command::Bench(arguments) => return bulwark_harness::run_bench(*arguments),
         Command::Submit(arguments) => return runtime::block_on(checks::submit_check(arguments)),
+        Command::Batch(arguments) => return runtime::block_on(batch::run_batch(arguments)),
         Command::Status(arguments) => return runtime::block_on(checks::print_status(arguments)),
         Command::Verify(arguments) => checks::verify_document(&arguments)?,
         Command::Dashboard(arguments) => runtime::block_on(dashboard::run_dashboard(arguments))?,

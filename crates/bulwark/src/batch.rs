@@ -1,0 +1,241 @@
+//! `bulwark batch`: runs a file of checks in the background, and can be killed at any time.
+//!
+//! Invariant: a check's idempotency keys follow from its request and from a run ID that is on disk before the
+//! first submission. So a later run repeats the same keys, and no check has a second fee.
+
+mod input;
+mod output;
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    path::PathBuf,
+    pin::pin,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use bulwark_messages::document::{DocumentState, JobDocument};
+use futures::{StreamExt, stream};
+use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
+use rand::Rng;
+use reqwest::StatusCode;
+use serde_json::{Map, Value, value::RawValue};
+
+use self::output::{OutputDirectory, Summary};
+use crate::{
+    agent_client::{AgentArguments, AgentClient},
+    runtime::listen_for_termination,
+};
+
+/// The exit code of a finished run in which some check has no verdict, as for `bulwark submit`.
+const NO_VERDICT_EXIT_CODE: u8 = 3;
+/// The jobs of one check, of which all but the last have expired and cost no fee.
+const MAX_JOB_COUNT: u32 = 3;
+/// The interval between syncs of the results, and the mean delay before a retry.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between lines of progress without a terminal.
+const LOG_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Run the same command again to resume. Exits with 3 if a check was refused, failed or expired."
+)]
+pub struct BatchArguments {
+    /// A CSV file with a header, or a body of POST /v1/checks on each line.
+    file: PathBuf,
+    /// The directory of the results and of the run's ID [default: FILE.results].
+    #[arg(long, value_name = "DIR")]
+    output: Option<PathBuf>,
+    /// The policy of the checks that name none.
+    #[arg(long, value_name = "NAME")]
+    policy: Option<String>,
+    /// The most checks in flight.
+    #[arg(long, value_name = "N", default_value_t = 512, value_parser = clap::value_parser!(u16).range(1..=8192))]
+    concurrency: u16,
+    /// Stops if a check gets only errors or status 503 for this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    retry_seconds: u64,
+    #[command(flatten)]
+    agent: AgentArguments,
+}
+
+/// Identifies a request within a run. The order of these random values is the order of submission.
+type CheckId = [u8; 16];
+
+struct Check {
+    id: CheckId,
+    line_number: u64,
+    request: Box<RawValue>,
+}
+
+/// The agent's last word on a check.
+enum Answer {
+    /// A terminal job document, parsed and as it was received.
+    Job(Box<JobDocument>, Map<String, Value>),
+    /// A problem document. Nothing was saved.
+    Refusal(Value),
+}
+
+/// Sends to one of the bank's agents until it fails.
+struct Sender {
+    clients: Vec<AgentClient>,
+    client_index: Cell<usize>,
+    retry_timeout: Duration,
+}
+
+pub async fn run_batch(arguments: BatchArguments) -> anyhow::Result<ExitCode> {
+    let client = arguments.agent.build_client()?;
+    let requests = input::read_requests(&arguments.file, arguments.policy.as_deref())
+        .with_context(|| format!("nothing was submitted: {}", arguments.file.display()))?;
+    let directory = (arguments.output).unwrap_or(arguments.file.with_added_extension("results"));
+    let mut output = OutputDirectory::open(&directory)
+        .with_context(|| format!("--output {}", directory.display()))?;
+
+    let row_count = requests.len();
+    let mut checks = BTreeMap::new();
+    for (line_number, request) in requests {
+        let id = output.derive_check_id(&request);
+        checks.entry(id).or_insert(Check {
+            id,
+            line_number,
+            request,
+        });
+    }
+    let check_count = checks.len();
+    if check_count < row_count {
+        let repeated_count = row_count - check_count;
+        eprintln!("skipping the rows that repeat an earlier row: {repeated_count}");
+    }
+    let mut summary = (output.read_results(|id| checks.remove(id).is_some()))
+        .with_context(|| format!("--output {}", directory.display()))?;
+    let finished_count = check_count - checks.len();
+    if checks.is_empty() {
+        eprintln!("every check already has a result; for a new review, pass another --output");
+    } else {
+        if finished_count > 0 {
+            eprintln!("resuming: {finished_count} of {check_count} checks have a result");
+        }
+        // A wrong URL or token must not be retried for `--retry-seconds`.
+        (client.fetch_json::<Value>("/v1/policies").await).context("cannot use the agent")?;
+        let sender = Sender {
+            clients: client.split_by_agent().collect(),
+            client_index: Cell::new(0),
+            retry_timeout: Duration::from_secs(arguments.retry_seconds),
+        };
+        let answers = stream::iter(checks.into_values())
+            .map(async |check| Ok((sender.run_check(&check).await?, check)))
+            .buffer_unordered(arguments.concurrency.into());
+        let progress = create_progress_bar(finished_count, check_count)?;
+        let result = record_answers(answers, &mut output, &mut summary, progress).await;
+        (result.and(output.sync_files())).context("stopped; run the same command to resume")?;
+    }
+    println!("{summary}\n{}", output.describe_files(&summary));
+    Ok(match summary.has_all_verdicts() {
+        true => ExitCode::SUCCESS,
+        false => NO_VERDICT_EXIT_CODE.into(),
+    })
+}
+
+fn create_progress_bar(finished_count: usize, check_count: usize) -> anyhow::Result<ProgressBar> {
+    let template = "{bar:30} {human_pos}/{human_len} checks, {per_sec:0}, {eta} left: {wide_msg}";
+    let progress = ProgressBar::new(check_count as u64)
+        .with_style(ProgressStyle::with_template(template)?)
+        .with_position(finished_count as u64)
+        .with_finish(ProgressFinish::AndClear);
+    progress.reset_eta();
+    Ok(progress)
+}
+
+async fn record_answers(
+    answers: impl futures::Stream<Item = anyhow::Result<(Answer, Check)>>,
+    output: &mut OutputDirectory,
+    summary: &mut Summary,
+    progress: ProgressBar,
+) -> anyhow::Result<()> {
+    let (mut answers, mut termination) = (pin!(answers), pin!(listen_for_termination()?));
+    let (mut ticks, mut logged_at) = (tokio::time::interval(TICK_INTERVAL), Instant::now());
+    loop {
+        tokio::select! {
+            answer = answers.next() => {
+                let Some((answer, check)) = answer.transpose()? else {
+                    return Ok(());
+                };
+                summary.count_answer(&answer);
+                output.append_answer(&check, answer)?;
+                progress.inc(1);
+            }
+            _ = ticks.tick() => {
+                output.sync_files()?;
+                progress.set_message(summary.to_string());
+                if progress.is_hidden() && logged_at.elapsed() >= LOG_INTERVAL {
+                    logged_at = Instant::now();
+                    let [finished, total] = [progress.position(), progress.length().unwrap_or(0)].map(HumanCount);
+                    eprintln!("{finished}/{total} checks, {} left: {summary}", HumanDuration(progress.eta()));
+                }
+            }
+            () = &mut termination => bail!("received SIGINT or SIGTERM"),
+        }
+    }
+}
+
+impl Sender {
+    async fn run_check(&self, check: &Check) -> anyhow::Result<Answer> {
+        let mut job_number = 1;
+        loop {
+            let key = format!("batch-{}-{job_number}", hex::encode(check.id));
+            let answer = (self.run_job(&key, &check.request).await)
+                .with_context(|| format!("line {}", check.line_number))?;
+            let is_expired =
+                matches!(&answer, Answer::Job(job, _) if job.state == DocumentState::Expired);
+            if !is_expired || job_number == MAX_JOB_COUNT {
+                return Ok(answer);
+            }
+            job_number += 1;
+        }
+    }
+
+    /// Repeats `request` under `key` until its job is terminal or it is refused for good.
+    async fn run_job(&self, key: &str, request: &RawValue) -> anyhow::Result<Answer> {
+        let mut answered_at = Instant::now();
+        loop {
+            let index = self.client_index.get();
+            let cause = match self.clients[index].submit_and_wait(key, request).await {
+                Ok((StatusCode::ACCEPTED, members)) => {
+                    let document: JobDocument = serde_json::from_value(members.clone().into())
+                        .context("the agent's job document is malformed")?;
+                    if document.state.is_terminal() {
+                        return Ok(Answer::Job(document.into(), members));
+                    }
+                    None
+                }
+                Ok((StatusCode::TOO_MANY_REQUESTS, _)) => None,
+                Ok((status, problem)) => {
+                    let detail = problem.get("detail").and_then(Value::as_str);
+                    let cause = format!(
+                        "the agent answers {status}: {}",
+                        detail.unwrap_or("no detail").escape_debug()
+                    );
+                    match status.as_u16() {
+                        400 | 409 | 410 | 413 | 422 | 424 => {
+                            return Ok(Answer::Refusal(problem.into()));
+                        }
+                        408 | 500.. => Some(cause),
+                        _ => bail!(cause),
+                    }
+                }
+                Err(error) => Some(format!("{error:#}")),
+            };
+            match cause {
+                Some(cause) => {
+                    ensure!(answered_at.elapsed() < self.retry_timeout, cause);
+                    self.client_index.set((index + 1) % self.clients.len());
+                }
+                None => answered_at = Instant::now(),
+            }
+            let delay = TICK_INTERVAL.mul_f64(rand::rng().random_range(0.5..1.5));
+            tokio::time::sleep(delay).await;
+        }
+    }
+}
