@@ -91,6 +91,18 @@ pub const PRIORITY_SHARES: f64 = 0.6;
 /// Bounds the pending rows, of about 2 kB each. A bank may have as many as remain free.
 pub const MAX_PENDING_ROW_COUNT: usize = 1 << 16;
 
+/// Background rows may raise the delay to this multiple of the base delay, plus [`BACKGROUND_QUEUE_MS`].
+pub const BACKGROUND_DELAY_FACTOR: f64 = 1.4;
+pub const BACKGROUND_QUEUE_MS: f64 = 50.0;
+/// They may fill a batch to this size, even if that is above one group's share of their window.
+pub const MIN_BACKGROUND_BATCH_ROW_COUNT: usize = 3;
+/// The fraction of a group's full stock that they may use.
+pub const BACKGROUND_STOCK_FRACTION: f64 = 0.25;
+/// The fraction of its remaining time for which one waits for spare capacity.
+pub const BACKGROUND_WAIT_FRACTION: f64 = 0.5;
+/// Bounds the waiting ones, as [`MAX_PENDING_ROW_COUNT`] does the others.
+pub const MAX_BACKGROUND_ROW_COUNT: usize = 1 << 13;
+
 /// When a refused request should be repeated: once the queue that refused it has been served.
 pub const RETRY_AFTER_MS: u32 = 500;
 /// A bank that has sent no vote for this long is not a bottleneck. See [`crate::Scheduler::suspend_row`].

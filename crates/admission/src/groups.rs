@@ -8,8 +8,9 @@ use bulwark_types::{batch::MAX_ROW_COUNT, ids::GroupId, time::Timestamp};
 
 use crate::{
     constants::{
-        BASE_DELAY_FACTOR, FSYNC_COUNT, GENERATION_MS, GENERATION_STOCK_FRACTION,
-        INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,
+        BACKGROUND_DELAY_FACTOR, BACKGROUND_QUEUE_MS, BACKGROUND_STOCK_FRACTION, BASE_DELAY_FACTOR,
+        FSYNC_COUNT, GENERATION_MS, GENERATION_STOCK_FRACTION, INITIAL_GROUP_ROW_COUNT,
+        MARGIN_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,
     },
     estimates::StageRate,
     pipeline::{Pipeline, compute_target_ms},
@@ -254,6 +255,22 @@ impl ShardLoad {
             .min(count_rows(&group.window, 0.9))
             .min(count_rows(&self.window, 0.5));
         (row_count as u64).clamp(1, MAX_ROW_COUNT as u64)
+    }
+
+    /// Returns the blocks that may be in flight with background rows, at a measured `throughput`.
+    pub fn compute_background_window(&self, throughput: f64) -> f64 {
+        // An idle shard takes a row, since only a result gives it a throughput.
+        ((BACKGROUND_DELAY_FACTOR * self.base_ms + BACKGROUND_QUEUE_MS) * throughput).max(1.0)
+    }
+
+    /// Returns the free blocks above the groups' reserves for live rows.
+    pub fn count_spare_stock(&self) -> f64 {
+        let count_blocks = |group: &GroupLoad| {
+            let reserve = (1.0 - BACKGROUND_STOCK_FRACTION) * group.supply.peak_block_count as f64;
+            (group.free_block_count as f64 - reserve).max(0.0)
+        };
+        let groups = self.groups.iter().filter(|group| group.supply.is_available);
+        groups.map(count_blocks).sum()
     }
 
     pub fn count_free_blocks(&self) -> u64 {

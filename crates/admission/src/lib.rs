@@ -2,6 +2,7 @@
 //!
 //! `docs/admission.md` describes the rules, and `journal/admission-scheduler.md` what each one gains.
 
+mod background;
 mod constants;
 mod estimates;
 mod forecast;

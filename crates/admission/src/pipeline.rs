@@ -170,6 +170,11 @@ impl Pipeline {
         })
     }
 
+    /// Returns the mean throughput of about the last [`SMOOTHING_MS`].
+    pub fn get_smoothed_throughput(&self) -> f64 {
+        self.recent_block_count / SMOOTHING_MS
+    }
+
     pub fn measure_throughput(&self, now: Timestamp) -> f64 {
         self.sample_start.map_or(0.0, |start| {
             (self.progress.finished_block_count - start.finished_block_count) as f64

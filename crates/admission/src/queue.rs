@@ -32,6 +32,8 @@ pub enum RowClass {
     Repeated,
     /// A row that has been in no batch.
     New,
+    /// Becomes `New` once the shard has spare capacity.
+    Background,
 }
 
 /// What the scheduler knows of a row.

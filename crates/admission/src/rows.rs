@@ -48,6 +48,7 @@ pub struct PendingRows<K> {
     ready_keys: BTreeSet<(bool, Timestamp, K)>,
     reservations: BTreeMap<GroupId, Reservation>,
     bank_row_counts: BTreeMap<BankId, u64>,
+    suspended_block_count: u64,
 }
 
 impl<K> Default for PendingRows<K> {
@@ -58,6 +59,7 @@ impl<K> Default for PendingRows<K> {
             ready_keys: BTreeSet::new(),
             reservations: BTreeMap::new(),
             bank_row_counts: BTreeMap::new(),
+            suspended_block_count: 0,
         }
     }
 }
@@ -69,6 +71,8 @@ impl<K: Copy + Ord> PendingRows<K> {
             let reservation = self.reservations.entry(batch.group).or_default();
             apply(&mut reservation.row_count, 1);
             apply(&mut reservation.block_count, demand.block_count);
+        } else if let Stage::Suspended(_) = stage {
+            apply(&mut self.suspended_block_count, demand.block_count);
         }
     }
 
@@ -128,6 +132,10 @@ impl<K: Copy + Ord> PendingRows<K> {
             (demand, Stage::Resumed(batch)) => Some((key, demand, batch, true)),
             _ => None,
         })
+    }
+
+    pub fn count_suspended_blocks(&self) -> u64 {
+        self.suspended_block_count
     }
 
     pub fn get_reservation(&self, group: GroupId) -> Reservation {

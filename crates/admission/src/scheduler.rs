@@ -8,16 +8,18 @@ use std::collections::BTreeMap;
 use bulwark_types::{ids::GroupId, time::Timestamp};
 
 use crate::{
+    background::BackgroundQueue,
     constants::{
         BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION, INTERVAL_MS_PER_BANK,
-        MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS, MEMORY_MS, OUTAGE_MS,
-        ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, SUPPLY_SMOOTHING_MS,
+        MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS, MEMORY_MS,
+        MIN_BACKGROUND_BATCH_ROW_COUNT, OUTAGE_MS, ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR,
+        SUPPLY_SMOOTHING_MS,
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
     groups::{Delays, GroupSupply, LoadState, ShardLoad, estimate_generation_ms},
     pipeline::{Pipeline, Results},
-    queue::{Outlook, QueuedRow, RowClass, RowDemand},
+    queue::{FairQueue, Outlook, QueuedRow, RowClass, RowDemand},
     rows::{Batch, PendingRows, Stage},
 };
 
@@ -32,11 +34,19 @@ pub enum Refusal {
     NoGroup,
     /// It would wait, or has waited, too long for other rows.
     Backlog,
+    /// It is a background row, and live rows have left it no capacity.
+    Background,
 }
 
 impl Refusal {
     /// Every reason.
-    pub const ALL: [Self; 4] = [Self::Cutoff, Self::Memory, Self::NoGroup, Self::Backlog];
+    pub const ALL: [Self; 5] = [
+        Self::Cutoff,
+        Self::Memory,
+        Self::NoGroup,
+        Self::Backlog,
+        Self::Background,
+    ];
 
     /// Returns the `reason` of `bulwark_ledger_refused_jobs_total`.
     pub fn get_label(self) -> &'static str {
@@ -45,6 +55,7 @@ impl Refusal {
             Self::Memory => "memory",
             Self::NoGroup => "no_candidate",
             Self::Backlog => "backlog",
+            Self::Background => "background",
         }
     }
 }
@@ -82,6 +93,7 @@ pub struct SchedulerStatus {
 /// The pending rows of one leader's term, by a key `K` of its owner.
 pub struct Scheduler<K> {
     rows: PendingRows<K>,
+    background: BackgroundQueue<K>,
     /// The new rows whose wait has not been predicted.
     unreviewed_keys: Vec<K>,
     forecaster: Forecaster,
@@ -113,6 +125,7 @@ impl<K> Default for Scheduler<K> {
     fn default() -> Self {
         Self {
             rows: PendingRows::default(),
+            background: BackgroundQueue::default(),
             unreviewed_keys: Vec::new(),
             forecaster: Forecaster::default(),
             pipeline: Pipeline::default(),
@@ -138,6 +151,14 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Queues a row. A known `key` first leaves its batch. A refusal comes from [`Self::poll_decisions`].
     pub fn enqueue_row(&mut self, key: K, demand: RowDemand, now: Timestamp) {
         self.advance_time(now);
+        self.background.remove_row(key);
+        if demand.class == RowClass::Background {
+            self.rows.remove_row(key);
+            if !self.background.try_insert_row(key, demand, now) {
+                self.refuse_row(key, Refusal::Background);
+            }
+            return;
+        }
         if demand.class == RowClass::New {
             if !self.rows.has_memory(demand.bank) {
                 return self.refuse_row(key, Refusal::Memory);
@@ -178,6 +199,7 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Removes a row that ends without a lease.
     pub fn remove_row(&mut self, key: K) {
         self.rows.remove_row(key);
+        self.background.remove_row(key);
     }
 
     /// Records that a lease has committed, `duration_ms` after its proposal.
@@ -229,6 +251,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             let reservation = self.rows.get_reservation(supply.group);
             load.add_rows(index, reservation.row_count, reservation.block_count);
         }
+        self.release_background_rows(&load);
         let required_times_ms = (0..groups.len()).map(|index| load.compute_required_ms(index));
         let mut required_ms = required_times_ms.reduce(f64::min).unwrap_or(0.0);
         self.rows.queue.set_required_ms(required_ms);
@@ -250,6 +273,34 @@ impl<K: Copy + Ord> Scheduler<K> {
             delay_ms: self.pipeline.measure_delay_ms(now),
         };
         std::mem::take(&mut self.decisions)
+    }
+
+    /// Moves background rows to the queue while there is spare capacity, and refuses those that have waited too long.
+    fn release_background_rows(&mut self, load: &ShardLoad) {
+        if self.background.is_empty() {
+            return;
+        }
+        let window = load.compute_background_window(self.pipeline.get_smoothed_throughput());
+        let spare_count = (window - load.window.block_count as f64)
+            .min(load.count_spare_stock() - self.rows.count_suspended_blocks() as f64);
+        // A whole window in one batch would leave the other groups idle, and end at once.
+        let share = window / load.groups.len() as f64;
+        let has_room = |queue: &FairQueue<K>| {
+            let block_count = queue.count_blocks() as f64;
+            block_count < spare_count
+                && (block_count < share || queue.count_rows() < MIN_BACKGROUND_BATCH_ROW_COUNT)
+        };
+        while load.state != LoadState::Overloaded
+            && has_room(&self.rows.queue)
+            && let Some((key, demand)) = self.background.take_next_row()
+        {
+            let class = RowClass::New;
+            self.enqueue_row(key, RowDemand { class, ..demand }, self.now);
+        }
+        for key in self.background.list_overdue_keys(self.now) {
+            self.refuse_row(key, Refusal::Background);
+        }
+        self.request_poll(self.now.add_ms(MAX_INTERVAL_MS as u64));
     }
 
     fn classify_load(&self) -> LoadState {
@@ -331,7 +382,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         if let Some((demand, _)) = self.rows.get_row(key) {
             self.rows.queue.record_refusal(&demand);
         }
-        self.rows.remove_row(key);
+        self.remove_row(key);
         self.decisions.push(Decision::Refuse(key, refusal));
         if refusal == Refusal::Backlog {
             self.overloaded_until = self.now.add_ms(MEMORY_MS as u64);

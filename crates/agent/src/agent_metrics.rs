@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bulwark_messages::ledger_api::JobRecord;
+use bulwark_types::options::Priority;
 use metrics::{Counter, Histogram, counter, histogram};
 
 use crate::{
@@ -15,6 +16,7 @@ pub struct AgentMetrics {
     incomplete_submissions: Counter,
     conflicting_submissions: Counter,
     overloaded_submissions: Counter,
+    deferred_submissions: Counter,
     contributor_failures: Counter,
     policy_failures: Counter,
     unknown_submissions: Counter,
@@ -34,6 +36,7 @@ impl AgentMetrics {
             incomplete_submissions: counter!("bulwark_agent_incomplete_submissions_total"),
             conflicting_submissions: submissions("conflict"),
             overloaded_submissions: submissions("overloaded"),
+            deferred_submissions: submissions("deferred"),
             contributor_failures: submissions("contributor_failed"),
             policy_failures: submissions("policy_unavailable"),
             unknown_submissions: submissions("unknown"),
@@ -55,10 +58,13 @@ impl AgentMetrics {
     pub fn record_submission(
         &self,
         result: &Result<JobRecord, SubmitError>,
+        priority: Priority,
         duration: Duration,
         shard: &Shard,
     ) {
-        self.submission_duration.record(duration);
+        if priority == Priority::Live {
+            self.submission_duration.record(duration);
+        }
         let counts = &mut *shard.unreported_submissions.lock();
         let counter = match result {
             Ok(_) => &self.accepted_submissions,
@@ -67,6 +73,9 @@ impl AgentMetrics {
             }
             Err(SubmitError::Conflict | SubmitError::OutcomeLost(_)) => {
                 &self.conflicting_submissions
+            }
+            Err(SubmitError::Overloaded { .. }) if priority == Priority::Background => {
+                &self.deferred_submissions
             }
             Err(SubmitError::Overloaded { .. }) => {
                 counts.overloaded_count += 1;

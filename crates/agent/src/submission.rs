@@ -52,7 +52,7 @@ pub async fn submit_check(
     check: Check,
     arrived_at: Instant,
 ) -> SubmitResult {
-    let job_id = route.submission_id;
+    let (job_id, priority) = (route.submission_id, check.request.options.priority);
     tracing::debug!(target: "timeline", submission_id = %job_id, "request received");
     let submission = Submission {
         agent: agent.clone(),
@@ -68,9 +68,12 @@ pub async fn submit_check(
         None => (tokio::spawn(submission.send_with_refresh()).await)
             .unwrap_or_else(|error| Err(SubmitError::Unknown(error.to_string()))),
     };
-    agent
-        .metrics
-        .record_submission(&result, arrived_at.elapsed(), agent.get_job_shard(job_id));
+    agent.metrics.record_submission(
+        &result,
+        priority,
+        arrived_at.elapsed(),
+        agent.get_job_shard(job_id),
+    );
     result
 }
 

@@ -1,7 +1,7 @@
 //! Checks a loan desk's request.
 
 use bulwark_messages::document::{
-    ApplicationError, CheckOptions, CheckRequest, DEFAULT_TIMEOUT_MS, Priority,
+    ApplicationError, CheckOptions, CheckRequest, DEFAULT_TIMEOUT_MS,
 };
 use bulwark_sealing::RequestSecrets;
 use bulwark_types::{
@@ -113,7 +113,6 @@ impl Check {
             };
             return Err(FieldError::new(field, cause));
         }
-        refuse_unsupported_fields(&secrets)?;
         Ok(Self {
             request: secrets,
             is_consortium_wide: request.contributors.is_none(),
@@ -123,18 +122,6 @@ impl Check {
             reference: request.reference,
             policy_name: (request.policy).unwrap_or_else(|| DEFAULT_POLICY_NAME.to_owned()),
         })
-    }
-}
-
-fn refuse_unsupported_fields(request: &RequestSecrets) -> Result<(), FieldError> {
-    let options = &request.options;
-    let unsupported_fields = [
-        ("priority", options.priority != Priority::Live),
-        ("callback", !options.has_callback),
-    ];
-    match unsupported_fields.iter().find(|(_, is_used)| *is_used) {
-        Some((field, _)) => Err(FieldError::new(*field, "is not supported by this version")),
-        None => Ok(()),
     }
 }
 

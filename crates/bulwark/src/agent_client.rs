@@ -183,7 +183,7 @@ impl AgentClient {
     pub async fn submit_and_wait(
         &self,
         idempotency_key: &str,
-        body: &impl Serialize,
+        body: &serde_json::value::RawValue,
     ) -> anyhow::Result<(StatusCode, serde_json::Map<String, serde_json::Value>)> {
         let url = format!("{}/v1/checks?wait_ms={LONG_POLL_MS}", self.base_urls[0]);
         let response = (self.http.post(url).bearer_auth(self.api_token.expose()))

@@ -324,6 +324,7 @@ impl TestLog {
             claim: None,
             request: EncryptedRequest(Bytes::copy_from_slice(&job_id.0)),
             reference: None,
+            has_callback: true,
             timeout_ms: row.deadline.get_ms_since(self.now) as u32,
             route_revision: 0,
             checked_sequence: self.state.get_retained_sequences().end,

@@ -14,6 +14,7 @@ use bulwark_types::{
     hold_table::ClaimWrite,
     ids::{BankId, Digest, FencingToken},
     job::JobHeader,
+    options::Priority,
     time::Timestamp,
     wire,
 };
@@ -55,6 +56,10 @@ pub struct CheckSubmission {
     pub request: EncryptedRequest,
     /// The check's part of a hold.
     pub claim: Option<Arc<ClaimWrite>>,
+    /// Which capacity the check may use.
+    pub priority: Priority,
+    /// Whether the job's terminal entry enters the bank's outbox.
+    pub has_callback: bool,
 }
 
 /// Where a slow submission has waited at the leader.

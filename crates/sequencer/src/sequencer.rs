@@ -14,6 +14,7 @@ use bulwark_types::{
     batch::{ApplicationFacts, BatchHeader, BatchId, InputKind, InputReference},
     book::BookClaim,
     ids::{AgentId, BankId, GroupId},
+    options::Priority,
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -176,7 +177,11 @@ impl<K: Copy + Ord> Sequencer<K> {
     /// Queues a row, which replaces any other of `key`.
     pub fn add_row(&mut self, key: K, row: Row, now: Timestamp) {
         self.remove_row(key);
-        self.enqueue_row(key, row.into(), Vec::new(), RowClass::New, now);
+        let class = match row.submission.priority {
+            Priority::Live => RowClass::New,
+            Priority::Background => RowClass::Background,
+        };
+        self.enqueue_row(key, row.into(), Vec::new(), class, now);
     }
 
     /// Queues a row again whose lease was refused.
@@ -341,7 +346,7 @@ impl<K: Copy + Ord> Sequencer<K> {
             contributor_count: row.get_header().contributors.len(),
             class: row.saved_job.as_ref().map_or(class, |_| RowClass::Saved),
         };
-        (self.context.metrics.repeated_rows).increment((demand.class != RowClass::New).into());
+        (self.context.metrics.repeated_rows).increment((demand.class < RowClass::New).into());
         self.scheduler.enqueue_row(key, demand, now);
         self.has_scheduler_event = true;
         let stage = Stage::Queued {

@@ -90,6 +90,8 @@ impl Submitter {
             borrower: self.build_envelope(topology, secret, &header, check.request, rng),
             request: encrypt_request(secret, &header, check.request, rng),
             claim: None,
+            priority: check.request.options.priority,
+            has_callback: check.request.options.has_callback,
             header,
         }
     }

@@ -20,4 +20,10 @@ pub const KNOWN_MISSES: &[(&str, f64)] = &[
     ("Workers, 5 ms, 2 x 140/s from 5000 ms, timeout 3000 ms: p99 of refusals", 2100.0),
     ("Workers, 70/s, None: percent late", 1.2),
     ("Workers, 700/s, Some((5000, Slowdown(5.0))): percent late", 3.9),
+    ("review, AgentCpu, 20 ms, 70/s: percent unused", 38.0),
+    ("review, AgentCpu, 20 ms, 350/s: percent unused", 38.0),
+    ("review, LeaderLink, 20 ms, 70/s: percent unused", 38.0),
+    ("review, LeaderLink, 20 ms, 350/s: percent unused", 52.0),
+    ("review, SharedHost, 20 ms, 70/s: percent unused", 38.0),
+    ("review, SharedHost, 20 ms, 350/s: percent unused", 52.0),
 ];

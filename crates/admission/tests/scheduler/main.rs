@@ -1,6 +1,7 @@
 //! The scheduler of batches, mostly against a queueing model in virtual time. `--nocapture` prints each run, and
 //! `ADMISSION_SEED` selects other arrivals and delays.
 
+mod background;
 mod below_capacity;
 mod decisions;
 mod known_misses;

@@ -115,6 +115,7 @@ pub struct Job {
     pub latency_ms: u64,
     /// The rows of its last batch, or 0 if no bank was asked.
     pub batch_row_count: usize,
+    pub is_background: bool,
     is_saved: bool,
 }
 
@@ -155,10 +156,19 @@ struct Model<'a> {
     busy_until_ms: f64,
     /// Whether anything has happened since the last poll.
     has_event: bool,
+    /// The index of the first background job.
+    live_count: usize,
+    /// The background jobs that the review submits next: by index if it repeats them, after a failover.
+    review_submissions: Vec<Option<usize>>,
 }
 
 /// Returns every job of `scenario` with its outcome, in the order of arrival.
 pub fn run_scenario(scenario: &Scenario) -> Vec<Job> {
+    run_with_review(scenario, 0)
+}
+
+/// Like [`run_scenario`], while the first bank keeps `concurrency` background jobs in flight. Those come last.
+pub fn run_with_review(scenario: &Scenario, concurrency: usize) -> Vec<Job> {
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
     let group_rate = scenario.capacity / scenario.group_count as f64;
     let create_group = |index| Group {
@@ -176,19 +186,22 @@ pub fn run_scenario(scenario: &Scenario) -> Vec<Job> {
         generated_row_count: 0.0,
         evaluations: Vec::new(),
     };
+    let jobs = draw_jobs(scenario, &mut rng);
     let mut model = Model {
         scenario,
         now_ms: 0,
         scheduler: Scheduler::default(),
         steps: BTreeMap::new(),
-        jobs: draw_jobs(scenario, &mut rng),
+        live_count: jobs.len(),
+        jobs,
+        review_submissions: vec![None; concurrency],
         rng,
         groups: (0..scenario.group_count).map(create_group).collect(),
         busy_until_ms: 0.0,
         has_event: false,
     };
     let (mut submitted_count, mut ended_count) = (0, 0);
-    while let Some(job) = model.jobs.get(ended_count) {
+    while let Some(job) = model.jobs[..model.live_count].get(ended_count) {
         if job.outcome != Outcome::Pending {
             ended_count += 1;
             continue;
@@ -225,6 +238,7 @@ fn draw_jobs(scenario: &Scenario, rng: &mut ChaCha8Rng) -> Vec<Job> {
                 outcome: Outcome::Pending,
                 latency_ms: 0,
                 batch_row_count: 0,
+                is_background: false,
                 is_saved: false,
             });
             time_ms -= (1.0 - rng.random::<f64>()).ln() * 1000.0 / load.jobs_per_second;
@@ -356,6 +370,11 @@ impl Model<'_> {
 
     fn lose_leader(&mut self) {
         self.scheduler = Scheduler::default();
+        self.review_submissions.retain(Option::is_none);
+        let unsaved_indexes = (self.live_count..self.jobs.len()).filter(|&index| {
+            self.jobs[index].outcome == Outcome::Pending && !self.jobs[index].is_saved
+        });
+        self.review_submissions.extend(unsaved_indexes.map(Some));
         for steps in self.steps.values_mut() {
             steps.retain_mut(|(step, _)| {
                 if let Step::CommitResults { finished_at_ms } = step {
@@ -380,15 +399,34 @@ impl Model<'_> {
         self.has_event = true;
     }
 
+    /// Returns the job's index.
+    fn add_background_job(&mut self) -> usize {
+        self.jobs.push(Job {
+            bank: 0,
+            arrival_ms: self.now_ms,
+            timeout_ms: 30_000,
+            outcome: Outcome::Pending,
+            latency_ms: 0,
+            batch_row_count: 0,
+            is_background: true,
+            is_saved: false,
+        });
+        self.jobs.len() - 1
+    }
+
     fn run_leader(&mut self, submitted_count: &mut usize) {
         let (now, hop_ms) = (Timestamp(self.now_ms), self.get_round_trip_ms() / 2);
-        while let Some(job) =
-            (self.jobs.get(*submitted_count)).filter(|job| job.arrival_ms + hop_ms <= now.0)
+        while let Some(job) = (self.jobs[..self.live_count].get(*submitted_count))
+            .filter(|job| job.arrival_ms + hop_ms <= now.0)
         {
             if job.outcome == Outcome::Pending && !job.is_saved {
                 self.enqueue_job(*submitted_count, RowClass::New);
             }
             *submitted_count += 1;
+        }
+        for index in std::mem::take(&mut self.review_submissions) {
+            let index = index.unwrap_or_else(|| self.add_background_job());
+            self.enqueue_job(index, RowClass::Background);
         }
         while let Some(entry) = self
             .steps
@@ -528,5 +566,7 @@ impl Model<'_> {
             "only unsaved jobs are refused"
         );
         (job.outcome, job.latency_ms) = (outcome, time_ms - job.arrival_ms);
+        self.review_submissions
+            .extend(job.is_background.then_some(None));
     }
 }

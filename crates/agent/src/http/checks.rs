@@ -113,7 +113,7 @@ pub async fn submit_check(
     let arrived_at = Instant::now();
     let request = read_json::<CheckRequest>(body).await?;
     let key = resolve_key(&agent, get_idempotency_key(&headers)?).await?;
-    let resolved_at = Instant::now();
+    let (resolved_at, priority) = (Instant::now(), request.priority.unwrap_or_default());
     let mut result = save_check(&agent, key, request, arrived_at).await;
     let saved_at = Instant::now();
     // The job is saved, so no failure of the wait may read as a refusal.
@@ -127,6 +127,7 @@ pub async fn submit_check(
     FinishedRequest {
         request_id,
         caller,
+        priority,
         status: (result.as_ref())
             .map_or_else(Problem::get_status, |_| StatusCode::ACCEPTED.as_u16()),
         job_id: result.as_ref().ok().map(|record| record.header.job_id),

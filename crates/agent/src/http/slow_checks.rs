@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_types::ids::JobId;
+use bulwark_types::{ids::JobId, options::Priority};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
@@ -23,6 +23,7 @@ static PERMITS: Semaphore = Semaphore::const_new(10);
 pub struct FinishedRequest {
     pub request_id: RequestId,
     pub caller: Arc<Caller>,
+    pub priority: Priority,
     pub status: u16,
     pub job_id: Option<JobId>,
     /// When it arrived, had its body and key, was saved or refused, and had its answer.
@@ -30,13 +31,14 @@ pub struct FinishedRequest {
 }
 
 impl FinishedRequest {
-    /// Logs the request in the background if it was slow. `get_submission_id` gives the leader's name for it.
+    /// Logs a live check that was slow, in a new task. `get_submission_id` gives the leader's name for it.
     pub fn log_if_slow(
         self,
         agent: &Arc<Agent>,
         get_submission_id: impl FnOnce() -> Option<JobId>,
     ) {
-        if self.instants[3] - self.instants[0] >= SLOW_CHECK_TIME
+        if self.priority == Priority::Live
+            && self.instants[3] - self.instants[0] >= SLOW_CHECK_TIME
             && let Ok(permit) = PERMITS.try_acquire()
         {
             let (agent, submission_id) = (agent.clone(), get_submission_id());

@@ -70,7 +70,10 @@ fn parse_json_line(line: &str) -> anyhow::Result<CheckRequest> {
 }
 
 /// The result is part of the idempotency keys, so a release that changes it must not resume an earlier run.
-fn encode_request(mut request: CheckRequest, policy: Option<&str>) -> anyhow::Result<Box<RawValue>> {
+fn encode_request(
+    mut request: CheckRequest,
+    policy: Option<&str>,
+) -> anyhow::Result<Box<RawValue>> {
     (request.application.validate())
         .map_err(|error| anyhow::anyhow!("{} {error}", error.get_field()))?;
     request.policy = request.policy.or(policy.map(str::to_owned));
@@ -113,7 +116,11 @@ fn visit_csv_rows(
 }
 
 fn parse_header(record: &csv::StringRecord) -> anyhow::Result<Vec<String>> {
-    let columns = Vec::from_iter(record.iter().map(|name| name.to_lowercase().replace(' ', "_")));
+    let columns = Vec::from_iter(
+        record
+            .iter()
+            .map(|name| name.to_lowercase().replace(' ', "_")),
+    );
     for name in REQUIRED_COLUMNS {
         ensure!(
             columns.iter().any(|column| column == name),
@@ -195,11 +202,26 @@ mod tests {
             (b"b-1,650000,0,0".into(), "no column borrower_id"),
             (add_column("payoff_cents").into(), "unknown column"),
             (add_column("borrower_id").into(), "twice"),
-            (format!("{CSV}b-2,6500.00,0,0").into(), "line 3: monthly_income_cents must be a whole"),
-            (format!("{CSV}b-2,650,000,0,0").into(), "line 3: cell 5 has no column"),
-            (format!("{CSV}b-2,650000,0").into(), "line 3: monthly_payment_cents is empty"),
-            (format!("{CSV}b-2,99999999999,0,0").into(), "monthly_income_cents must be from 0"),
-            (format!("{REQUEST}\n{{\"borower_id\": 1}}").into(), "line 2: unknown field `borower_id`"),
+            (
+                format!("{CSV}b-2,6500.00,0,0").into(),
+                "line 3: monthly_income_cents must be a whole",
+            ),
+            (
+                format!("{CSV}b-2,650,000,0,0").into(),
+                "line 3: cell 5 has no column",
+            ),
+            (
+                format!("{CSV}b-2,650000,0").into(),
+                "line 3: monthly_payment_cents is empty",
+            ),
+            (
+                format!("{CSV}b-2,99999999999,0,0").into(),
+                "monthly_income_cents must be from 0",
+            ),
+            (
+                format!("{REQUEST}\n{{\"borower_id\": 1}}").into(),
+                "line 2: unknown field `borower_id`",
+            ),
         ];
         for (bytes, expected) in files {
             let message = format!("{:#}", parse_requests(&bytes, None).unwrap_err());

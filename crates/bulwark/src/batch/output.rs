@@ -113,7 +113,9 @@ impl OutputDirectory {
             line.clear();
         }
         if !line.is_empty() {
-            eprintln!("{RESULTS_FILE} is damaged from byte {valid_length}; fetching those results again");
+            eprintln!(
+                "{RESULTS_FILE} is damaged from byte {valid_length}; fetching those results again"
+            );
             file.set_len(valid_length)?;
         }
         Ok(summary)
@@ -188,7 +190,11 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} approved, {} declined", self.approved, self.declined)?;
+        write!(
+            formatter,
+            "{} approved, {} declined",
+            self.approved, self.declined
+        )?;
         let rare_counts = [
             (self.incomplete, "incomplete"),
             (self.failed, "failed"),

@@ -165,7 +165,7 @@ define_stored_types! {
     };
     struct NewJob = command::NewJob {
         request: Bytes, reference: Option<SealedReference>, timeout_ms: u32, route_revision: u64, checked_sequence: u64,
-        claim: Option<ClaimWrite>,
+        claim: Option<ClaimWrite>, has_callback: bool,
     };
     struct LeaseCommand = command::LeaseCommand {
         lease: BatchLease,
@@ -239,6 +239,7 @@ define_stored_types! {
         next_attempt: u8,
         counted_banks: Vec<Vec<u16>>,
         excluded_groups: Vec<u16>,
+        has_callback: bool,
     };
     struct LeasedRows = state::leased_rows::LeasedRows {
         lease: BatchLease, live_rows: u64, lapsed_rows: u64, released_rows: u64, expiry_times: Vec<u64>,

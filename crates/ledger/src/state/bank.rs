@@ -112,11 +112,12 @@ impl Bank {
         self.webhooks.retain(|_, has_webhook| *has_webhook);
     }
 
-    /// Returns the bank sequence number of the new callback.
-    pub fn enqueue_callback(&mut self, parameters: &Parameters) -> u64 {
+    /// Returns the bank sequence number of a new terminal entry.
+    pub fn append_entry(&mut self, has_callback: bool, parameters: &Parameters) -> u64 {
         self.entry_count += 1;
-        self.outbox
-            .push_value(self.entry_count, parameters.max_outbox_range_count);
+        if has_callback {
+            (self.outbox).push_value(self.entry_count, parameters.max_outbox_range_count);
+        }
         self.entry_count
     }
 

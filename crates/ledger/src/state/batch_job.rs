@@ -35,12 +35,15 @@ pub(crate) struct BatchJob {
     pub counted_banks: Vec<Vec<BankId>>,
     /// The groups that have released the job as unsupported.
     pub excluded_groups: Vec<GroupId>,
+    /// Whether the job's terminal entry enters the bank's outbox.
+    pub has_callback: bool,
 }
 
 impl BatchJob {
     pub fn new(
         request: EncryptedRequest,
         timeout_ms: u32,
+        has_callback: bool,
         grant: RowGrant,
         contributors: &[BankId],
     ) -> Self {
@@ -52,6 +55,7 @@ impl BatchJob {
             next_attempt: 0,
             counted_banks: Vec::new(),
             excluded_groups: Vec::new(),
+            has_callback,
         };
         job.record_grant(grant, contributors);
         job

@@ -302,6 +302,8 @@ pub struct NewJob {
     pub reference: Option<Box<SealedReference>>,
     /// The request's timeout.
     pub timeout_ms: u32,
+    /// Whether the job's terminal entry enters the bank's outbox.
+    pub has_callback: bool,
     /// The submitter has asked the key's previous owners up to this revision of the slot table.
     pub route_revision: u64,
     /// The proposer found no retained entry of this job below this sequence number.

@@ -175,7 +175,13 @@ impl LedgerState {
             count_row_blocks(&command.lease, row),
             &request,
         ));
-        let batch = BatchJob::new(request, new_job.timeout_ms, grant, &job.header.contributors);
+        let batch = BatchJob::new(
+            request,
+            new_job.timeout_ms,
+            new_job.has_callback,
+            grant,
+            &job.header.contributors,
+        );
         self.insert_job(job.clone(), command.fee_cents, cutoff, Some(batch.into()));
         job
     }

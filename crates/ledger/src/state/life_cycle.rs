@@ -205,9 +205,11 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) {
         let bank = self.banks.entry(record.header.submitter).or_default();
+        let batch = ended_job.and_then(|job| job.batch.as_ref());
+        let has_callback = batch.is_none_or(|batch| batch.has_callback);
         let entry = TerminalEntry {
             sequence: self.next_sequence,
-            bank_sequence: bank.enqueue_callback(&self.parameters),
+            bank_sequence: bank.append_entry(has_callback, &self.parameters),
             appended_at: self.time,
             is_redelivery: ended_job.is_none(),
             has_no_opened_verdict: ended_job

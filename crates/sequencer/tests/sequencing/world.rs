@@ -20,6 +20,7 @@ use bulwark_types::{
     },
     ids::{AgentId, BankId, Digest, GroupId, JobId, ShardId},
     job::{BlockRange, JobHeader},
+    options::Priority,
     subject::{JobSubject, PolicyId},
     time::Timestamp,
     wire,
@@ -205,6 +206,8 @@ impl World {
             timeout_ms,
             route_revision: 0,
             claim: None,
+            priority: Priority::Live,
+            has_callback: true,
             borrower: BorrowerEnvelope {
                 borrower: EncryptedBorrower(wire::encode(&key)),
                 wrapped_keys: contributors

@@ -29,6 +29,7 @@ fn build_new_job(requests: &Requests) -> NewJob {
         reference: submission.header.reference.clone(),
         claim: submission.claim.clone(),
         timeout_ms: submission.timeout_ms,
+        has_callback: submission.has_callback,
         route_revision: submission.route_revision,
         checked_sequence: requests.checked_sequence,
     }

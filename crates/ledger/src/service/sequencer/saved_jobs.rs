@@ -14,7 +14,7 @@ use bulwark_sequencer::{
     Route, Row, SavedJob,
     timing::{ENVELOPE_TIMEOUT_MS, RETRY_DELAY_MS},
 };
-use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, wire};
+use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, options::Priority, wire};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::sleep;
@@ -39,6 +39,8 @@ fn build_row(job: CollectableJob, borrower: BorrowerEnvelope) -> Option<Row> {
         timeout_ms: job.timeout_ms,
         route_revision: 0,
         claim: None,
+        priority: Priority::Live,
+        has_callback: true,
         borrower,
         request: job.request,
     };

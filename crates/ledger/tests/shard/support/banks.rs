@@ -11,6 +11,7 @@ use bulwark_types::{
         ApplicationFacts, BatchInput, EncryptedBorrower, EncryptedRequest, VerdictNonce, WrappedKey,
     },
     ids::{BankId, Digest},
+    options::Priority,
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -49,6 +50,8 @@ pub fn build_submission(
         timeout_ms,
         route_revision: 0,
         claim: None,
+        priority: Priority::Live,
+        has_callback: true,
         borrower: build_envelope(bank_count.into()),
         request: EncryptedRequest(vec![4; EncryptedRequest::LENGTH].into()),
     })
