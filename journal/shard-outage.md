@@ -33,3 +33,24 @@ A key that the agent draws still needed the previous owners of its slot. In a cl
 
 Silence alone cannot mean down: an agent that was paused would refuse everything in its queue. One pause can also end one read with a timeout, but not two. The reads are the existing polls, so no timer was added, and the
 submission's own silence timer is gone. A shard whose commits stall needs no rule: its groups' offers lapse.
+
+## Measurements
+
+At bf12318e, `bench --groups 4 --shards 2 --banks 6 --agents-per-bank 2 --consortium-wide --issued-keys`, with 10 ms of delay on every member, replica and agent, on four shared cores. Those carry about 130 checks/s. The fault
+starts at 6 s and lasts to the end, at 18 s. Each cell is one run, and counts the checks on time among those offered from 2 s after the fault. No run had a violation.
+
+| Fault of shard 1 | 65 checks/s | 130 checks/s |
+|---|---|---|
+| Five replicas are killed | 634 of 634 | 1,286 of 1,286 |
+| Five are paused | 688 of 688 | 1,269 of 1,269 |
+| Five are isolated | 669 of 669 | 1,160 of 1,328 |
+| Three are killed | 638 of 638 | 856 of 1,299 |
+
+The two misses are at the cores' limit, and both runs lost checks before the fault too. At 65 checks/s, 20 to 34 checks that were in flight or sent within 2 s were not on time.
+
+## More shards and banks on one machine
+
+With 8 banks, the agents together spend 21 CPU-ms a check on one shard at 6 checks/s, and 10 on ten shards at 6 each. Idle work dominates both. With the same ten groups and 60 checks/s in all, they spend 7.6 on one
+shard and 10.1 on ten: each agent polls every shard, and a batch has the rows of one. The 50 replicas saturated the four cores, so only 85% of that run was on time, and it says nothing about full batches.
+
+128 banks answered all 458 consortium-wide checks on time at 30 checks/s, with a p99 of 700 ms.

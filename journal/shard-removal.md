@@ -26,6 +26,8 @@ agent then drops all of its grants, since a fence that lacked only the retired s
 
 A heir that lacked a removed shard gave up its jobs as soon as it had the record. So the authority's signature alone could lose data, which no other change can. It now waits for three installations, and goes on importing meanwhile.
 
+The process tests import a few hundred jobs. The rate of 10,000 jobs/s is a limit that the page interval sets, and no large import has been timed.
+
 ## What is not transferred
 
 The shard's records of books are dropped, since a switch has needed every shard. Its counters in `/v1/cluster` are dropped too. Agents go on asking the heir about keys of the former slots, even after retention has removed
