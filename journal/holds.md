@@ -61,3 +61,18 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 `crates/holds/tests/holds/model.rs` runs the production agents and tables in virtual time: one to three agents, shards that are added and retired, crashes during writes, lost and full disks, partitions and delayed messages.
 It checks every admitted vote against every claim, and catches four of the five planted bugs in `tests/mutations/hold-*.patch` within 42 seeds. It misses the use of an added shard
 without a witness, which needs two cut links at once and has its own test. 10,200 further seeds pass. `crates/bulwark/tests/cluster/holds.rs` has the life cycle, races and outages on real processes.
+
+## Races on real processes
+
+`bulwark bench --race-rate` ran for 365 s at a time on 4 shared cores, with two shards, a policy of one scenario, and 58 to 76 faults of agents, leaders, majorities of a shard and workers. No run had a violation.
+With `tests/mutations/hold-counts-only-after-admission.patch`, the same checker reported 47. A race counts here if checks of two banks were admitted, one of which may be the lone retry.
+
+| Banks | Agents of each | Races offered | Races counted | Largest | Checks admitted |
+|---|---|---|---|---|---|
+| 60 | 1 | 2,550 | 2,491 | 60 | 90% |
+| 60 | 1 | 2,550 | 1,311 | 60 | 44% |
+| 60 | 2 | 2,597 | 508 | 39 | 7% |
+| 10 | 2 | 5,149 | 5,136 | 10 | 99% |
+| 10 | 2 | 5,124 | 5,116 | 10 | 99.7% |
+
+The second and third runs overlapped a run of CI. 120 agents overload those cores, and a further such run was stopped for that reason, without its check.
