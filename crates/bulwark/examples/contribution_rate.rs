@@ -20,6 +20,7 @@ use bulwark_node::{ConfigFile, NodeContext};
 use bulwark_sealing::BorrowerCipher;
 use bulwark_transport::Channel;
 use bulwark_types::{
+    TIMEOUT_RANGE_MS,
     batch::{BatchHeader, BatchId, BatchPolicy, BatchRow, MAX_ROW_COUNT},
     config::ROOT_SECRET_FILE,
     ids::{BankId, GroupId, JobId, NodeId, ReplicaId, ShardId},
@@ -45,8 +46,8 @@ const REPLICA: ReplicaId = ReplicaId {
     replica: 4,
 };
 const TICKS_PER_SECOND: u32 = 125;
-/// The leader's limit for one agent.
-const MAX_OPEN_CALL_COUNT: usize = 64;
+/// The leader's limit for an agent that responds.
+const MAX_OPEN_CALL_COUNT: usize = 1024;
 /// For the election after the replica's end, and the workers' first triples.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,8 +66,8 @@ struct Arguments {
     /// Checks per second, one run for each. The defaults give batches of 1, 4, 24 and 64 rows.
     #[arg(long, value_delimiter = ',', default_value = "125,500,3000,100000")]
     rates: Vec<u32>,
-    /// The length of each run.
-    #[arg(long, default_value_t = 10)]
+    /// The length of each run. Its requests are built before it, and expire after a minute.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=20))]
     seconds: u32,
     /// The cores of the cluster. This process takes the others, or shares the last one.
     #[arg(long, default_value_t = 4)]
@@ -94,7 +95,7 @@ impl Leader {
                 submitter: *bank,
                 request_digest: Default::default(),
                 policy_digest: self.policy.digest,
-                deadline: time.add_ms(3000),
+                deadline: time.add_ms((*TIMEOUT_RANGE_MS.end()).into()),
                 // No key is wrapped for the other lenders.
                 contributors: vec![BankId(0)],
                 candidates: Vec::new(),
@@ -162,10 +163,12 @@ impl Leader {
     async fn measure_rate(&mut self, pid: u32, rate: u32, seconds: u32) -> Result<String> {
         let row_count = rate.div_ceil(TICKS_PER_SECOND).min(MAX_ROW_COUNT as u32);
         let batch_count = rate * seconds / row_count;
+        // The encryption would otherwise compete with the agent for its cores.
+        let payloads =
+            Vec::from_iter((0..batch_count).map(|_| wire::encode(&self.build_request(row_count))));
         let (start, start_usage) = (Instant::now(), Usage::read(pid)?);
         let (mut calls, mut latencies) = (JoinSet::new(), Vec::new());
-        for index in 0..batch_count {
-            let payload = wire::encode(&self.build_request(row_count));
+        for (index, payload) in (0..).zip(payloads) {
             let time = start + Duration::from_secs(seconds.into()) * index / batch_count;
             if time > Instant::now() {
                 sleep_until(time).await;
