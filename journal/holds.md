@@ -56,6 +56,12 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 - Checking the epoch in the request instead of the vote. That is sound for races, but only if the leader's view is current.
 - Sharing each table with a snapshot, and copying it at its next change. Copying three B-trees of 900,000 entries took 325 ms on a busy host, and the election timeout is 250 ms. They are persistent trees now.
 
+## Cost
+
+On an idle 32-core host, with 16 groups and all 60 banks, a hold on every check lowered the capacity from 1,533 to 1,426 checks/s, or 7%, in one run of a2239db9. The agents took 5.0 CPU-ms instead of 3.8.
+That is one sync of the file and one read of the job's outcome for each hold. In three pairs of clusters that ran at once on a busy host (10 banks, 100 checks/s), a hold added 0.95 to 1.3 CPU-ms at the agents and 0.5 to 1.3 at the ledger.
+The effect on p99 was below that host's noise. By construction, a sole agent adds one sync, and siblings add one round trip before the submission and one before a decline is shown.
+
 ## Tests
 
 `crates/holds/tests/holds/model.rs` runs the production agents and tables in virtual time: one to three agents, shards that are added and retired, crashes during writes, lost and full disks, partitions and delayed messages.
