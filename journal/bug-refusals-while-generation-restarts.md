@@ -7,6 +7,8 @@ the group changed its coordinator and then its guests. For about 2 s it reported
 
 **Fix.** A row waits for a group that has had a batch in the last 3 s. The rules for a backlog still apply to it. **Cost:** if generation has ended for good, the first rows get their 429 up to 3 s later.
 
+**Evidence.** At 20 or 30 checks/s on two busy cores, 3 of 51 runs had such refusals before the fix, and none of 15 after it. That alone proves little, so a test of the scheduler has the case.
+
 **Rejected.** A coordinator that reports production during a short outage: a group without a committee changes its coordinator repeatedly, and would seem ready after each change.
 
 **Remains.** A new leader knows no earlier batch, so it still refuses at once if it finds the group without stock and production.

@@ -22,6 +22,16 @@
 | A kernel for the king's powers, and unpacking fused with addition | The compiler vectorized neither well | 5.21, 5.25 and 4.12 |
 | `ring` seals and opens records if the processor has VAES and no AVX-512 | aws-lc has VAES code for AVX-512 alone, and `ring` for AVX2 alone | Not in `job_cost` |
 
+All changes together, on the idle machine with 16 groups and all banks, in three alternating runs of 10 s:
+
+| | c3340fe1 | 84ea3f28 |
+|---|---|---|
+| Checks/s at capacity | 1,468, 1,627 and 1,631 | 1,849, 1,790 and 1,743 |
+| The workers' CPU-ms there | 13.08, 11.78 and 11.71 | 9.85, 10.15 and 10.29 |
+| The same at 400/s | 14.38, 13.25 and 13.60 | 10.90, 11.28 and 11.11 |
+
+We needed 9 at capacity, and have not reached it. `ring`'s own gain was not measured apart, and 84ea3f28 was not profiled there.
+
 The cost with AVX-512 is unchanged. **Costs:** a second library for AES-GCM, which a test compares with the first, and two more `unsafe` calls into functions that need a detected feature.
 
 ## Failed attempts
@@ -33,3 +43,6 @@ The cost with AVX-512 is unchanged. **Costs:** a second library for AES-GCM, whi
 | Prefetching a message before sealing it | 0.20 to 0.25 ns per byte, against 0.18 to 0.22. Data in the cache takes 0.085. |
 | Decrypting directly into the frame | 0.111 to 0.147 ns per byte, against 0.116 to 0.126 with the copy |
 | Other parameters for resharing, on paper | About 2.5% of generation |
+| At most one wake-up in 500 µs, after a burst of 16 | 15.5, 15.5 and 14.5 CPU-ms, against 15.6, 14.8 and 13.7. That was on loopback, on four busy cores, with two groups at 50 checks/s. It was not tried at MTU 1,500, where it is most likely to gain. |
+
+Not tried: six rounds, faster signing, a cheaper batch of one row, and interrupting a pass of generation, for which a round can still wait about 1 ms.
