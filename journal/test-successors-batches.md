@@ -16,7 +16,9 @@ At d5fcc067, 220 of 228 Rust tests passed unchanged. Seven observed a mechanism 
 | `seed_tables::positions_have_no_seeds_also_after_a_restart_with_a_lost_table` | 482 bytes for each candidate | The same name, with the 581 bytes of an input of one row |
 | `revisions::checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent` | A known bug's 424 | The bug remains, as a 503, which the test also counts. |
 | `consortium::bank_that_no_agent_can_connect_to_is_missing_and_not_ready` | | Renamed to `bank_that_no_replica_can_connect_to_is_missing_and_not_ready` |
-| The matrix cells `agent.*-link.agent` | The agent at the link's other end submitted nothing | Stricter: its checks count too. |
+| The matrix cell `agent.cut-link.agent` | The agent at the link's other end submitted nothing | Stricter: its checks count too. |
+| `agent.slow-link.agent`, `coordinator.slow-link.follower` | Links that carried inputs. The fault now has no effect. | `agent.slow-link.member` and `agent.cut-link.member`, on the links that carry them now |
+| `leader.slow-link.coordinator` | 256 kbit/s, which no longer delays a packet | 32 kbit/s |
 
 The tests in `collecting_again` also lose a whole group, need a contributor's debt in the verdict, and check that the budget has lost exactly one unit for each attempt.
 

@@ -26,8 +26,10 @@ PEER_ROLES = {
     "follower": ("leader",),
     "coordinator": ("member", "follower"),
     "member": ("member",),
-    "agent": ("leader", "agent"),
+    "agent": ("leader", "member", "agent"),
 }
+# These links carry no part of a check, so they can be cut, and no rate limit delays them.
+IDLE_LINKS = (("agent", "agent"), ("coordinator", "follower"))
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,7 @@ CELLS = [CONTROL] + [
     for role, peer_roles in PEER_ROLES.items()
     for fault in FAULTS
     for peer_role in (peer_roles if fault.endswith("-link") else ("",))
+    if fault != "slow-link" or (role, peer_role) not in IDLE_LINKS
 ]
 
 

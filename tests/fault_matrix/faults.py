@@ -14,8 +14,8 @@ from promises.run import Run
 
 MAX_PACKET_LENGTH = 1400
 SLOW_LINK_RATE = "256kbit"
-# An agent's links carry too little for `SLOW_LINK_RATE` to delay them.
-SLOW_AGENT_LINK_RATE = "32kbit"
+# An agent's links, and a worker's to a replica, carry too little for `SLOW_LINK_RATE` to delay them.
+SLOW_QUIET_LINK_RATE = "32kbit"
 UPTIMES_SECONDS = (0.3, 0.6, 1.0, 2.0)
 DOWNTIME_SECONDS = 0.3
 
@@ -119,7 +119,9 @@ async def drop_large_packets(run: Run, target: Target, duration: float) -> str |
 
 
 async def throttle_link(run: Run, target: Target, duration: float) -> str | None:
-    rate = SLOW_AGENT_LINK_RATE if target.process.name.startswith("bank:") else SLOW_LINK_RATE
+    kinds = [item.name.split(":")[0] for item in (target.process, target.peer) if item]
+    is_quiet = kinds[0] == "bank" or set(kinds) == {"worker", "ledger"}
+    rate = SLOW_QUIET_LINK_RATE if is_quiet else SLOW_LINK_RATE
     commands = f"""qdisc add dev lo root handle 1: htb
         class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 1500\n"""
     await asyncio.to_thread(run_command, "tc -batch -", commands)
