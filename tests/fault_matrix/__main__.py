@@ -15,7 +15,7 @@ from pathlib import Path
 from promises.run import Options
 
 from .cell import CELLS, GRACE_SECONDS, Cell, run_cell
-from .faults import run_command
+from .packet_filter import run_command
 
 NAMESPACE_COMMAND = ("unshare", "--net", "--pid", "--mount-proc", "--kill-child")
 # Names the cell of a child process that runs under `NAMESPACE_COMMAND`.

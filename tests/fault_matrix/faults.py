@@ -12,9 +12,12 @@ from promises.change_scenarios import revise_topology
 from promises.cluster import Process
 from promises.run import Run
 
+from . import packet_filter
+from .packet_filter import match_connections, run_command
+
 MAX_PACKET_LENGTH = 1400
 SLOW_LINK_RATE = "256kbit"
-# An agent's links, and a worker's to a replica, carry too little for `SLOW_LINK_RATE` to delay them.
+# An agent's links, and a worker's to a replica, carry too little for `SLOW_LINK_RATE`.
 SLOW_QUIET_LINK_RATE = "32kbit"
 UPTIMES_SECONDS = (0.3, 0.6, 1.0, 2.0)
 DOWNTIME_SECONDS = 0.3
@@ -28,12 +31,12 @@ class Target:
     peer: Process | None
 
 
-def run_command(command: str, standard_input: str = "") -> str:
-    return subprocess.check_output(command.split(), input=standard_input, text=True)
-
-
 def get_port(process: Process) -> int:
     return int(process.address.rsplit(":", 1)[1])
+
+
+def list_ports(*processes: Process | None) -> list[int]:
+    return [get_port(process) for process in processes if process]
 
 
 async def prepare_processes(run: Run) -> None:
@@ -43,56 +46,25 @@ async def prepare_processes(run: Run) -> None:
     subprocess.run(["cc", "-O2", "-fPIC", "-shared", source, "-o", library], check=True)
     processes = run.cluster.processes
     for process in processes:
-        # nftables can match a socket's group ID, but not its process ID.
         process.group_id = get_port(process)
         process.environment["LD_PRELOAD"] = str(library)
         for variable in "STALLED_READS_FILE", "STALLED_WRITES_FILE":
             process.environment[variable] = str(process.config_file.with_name(variable))
-    ports = [str(get_port(process)) for process in processes]
-    marks = ", ".join(f"{port} : {port}" for port in ports)
-    rules = f"""table ip faults {{
-        chain marks {{
-            type filter hook output priority 0
-            tcp dport {{ {", ".join(ports)} }} meta mark set meta skgid map {{ {marks} }}
-            meta mark != 0 ct mark set meta mark
-        }}
-        chain output {{ type filter hook output priority 1; }}
-        chain input {{ type filter hook input priority 0; }}
-    }}
-    """
-    run_command("nft -f -", rules)
+    packet_filter.create_chains({port: port for port in list_ports(*processes)})
     await run.faults.inject_fault("terminate", processes, [], run.random, 0)
     await run.faults.wait_for_recovery(processes)
 
 
-def match_connections(dialer: Process | None, listener: Process | None) -> list[str]:
-    """Matches both directions of the connections from `dialer` to `listener`. None matches any.
-
-    Only replies to a `dialer` depend on connection tracking, which drops can confuse.
-    """
-    request = reply = ""
-    if dialer:
-        request, reply = f"meta mark {get_port(dialer)}", f"ct mark {get_port(dialer)}"
-    if listener:
-        request += f" tcp dport {get_port(listener)}"
-        reply += f" tcp sport {get_port(listener)}"
-    return [request, reply]
-
-
 def match_links(target: Target) -> list[str]:
     """Without a `target.peer`, matches every link of `target.process`."""
-    process, peer = target.process, target.peer
-    return match_connections(process, peer) + match_connections(peer, process)
+    return packet_filter.match_links(list_ports(target.process), list_ports(target.peer))
 
 
 async def apply_rules(chain: str, matches: list[str], action: str, duration: float) -> int:
     """Returns the number of packets to which `action` was applied."""
-    rules = "".join(f"add rule ip faults {chain} {match} counter {action}\n" for match in matches)
-    await asyncio.to_thread(run_command, "nft -f -", rules)
+    await asyncio.to_thread(packet_filter.add_rules, chain, matches, action)
     await asyncio.sleep(duration)
-    listing = await asyncio.to_thread(run_command, f"nft list chain ip faults {chain}")
-    await asyncio.to_thread(run_command, f"nft flush chain ip faults {chain}")
-    return sum(map(int, re.findall(r"packets (\d+)", listing)))
+    return await asyncio.to_thread(packet_filter.remove_rules, chain)
 
 
 async def drop_packets(matches: list[str], duration: float) -> str | None:
@@ -102,11 +74,11 @@ async def drop_packets(matches: list[str], duration: float) -> str | None:
 
 
 async def block_inbound(run: Run, target: Target, duration: float) -> str | None:
-    return await drop_packets(match_connections(None, target.process), duration)
+    return await drop_packets(match_connections([], list_ports(target.process)), duration)
 
 
 async def block_outbound(run: Run, target: Target, duration: float) -> str | None:
-    return await drop_packets(match_connections(target.process, None), duration)
+    return await drop_packets(match_connections(list_ports(target.process), []), duration)
 
 
 async def cut_link(run: Run, target: Target, duration: float) -> str | None:

@@ -83,5 +83,10 @@ __attribute__((constructor)) static void map_control(void) {
     }
     close(descriptor);
     control = mapping;
+    /* nftables can match a socket's group ID, but not its process ID. See benchmarks/outages.py. */
+    if (getenv("BULWARK_FAULT_SET_GROUP_ID") && setgid(control->admin_port) != 0) {
+        perror("fault shim: BULWARK_FAULT_SET_GROUP_ID needs root");
+        abort();
+    }
     start_network_thread();
 }
