@@ -26,7 +26,7 @@ pub const GENERATION_STOCK_FRACTION: f64 = 0.2;
 /// A delay above this multiple of the base delay plus [`MIN_QUEUE_MS`] shows a queue.
 pub const QUEUE_DELAY_FACTOR: f64 = 1.6;
 pub const MIN_QUEUE_MS: f64 = 150.0;
-/// The most that a window allows.
+/// The most that a window allows, apart from the wait for slow disks.
 pub const MAX_TARGET_MS: f64 = 1700.0;
 /// A longer delay is never taken for the base delay.
 pub const MAX_BASE_DELAY_MS: f64 = MAX_TARGET_MS / MARGIN_FACTOR;

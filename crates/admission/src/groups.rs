@@ -178,8 +178,15 @@ impl ShardLoad {
             // The window need not grow.
             LoadState::Overloaded => (MARGIN_FACTOR - BASE_DELAY_FACTOR) * base_ms,
         };
-        let target_ms =
-            (compute_target_ms(base_ms) + extra_ms + pipeline.generation_ms).min(MAX_TARGET_MS);
+        // A full link delays collections as much as commits. Beyond that, rows wait for disks and load nothing.
+        let disk_ms = match state {
+            LoadState::Steady => {
+                FSYNC_COUNT * (delays.commit_ms - MARGIN_FACTOR * delays.collection_ms).max(0.0)
+            }
+            _ => 0.0,
+        };
+        let target_ms = (compute_target_ms(base_ms) + extra_ms + pipeline.generation_ms)
+            .min(MAX_TARGET_MS + disk_ms);
         // On a full link, the certification and the callback each wait as long as a commit.
         let delivery_ms = match state {
             LoadState::Steady => 0.0,

@@ -73,6 +73,18 @@ fn fast_shard_refuses_nothing_after_a_long_stall_at_the_peak() {
     );
 }
 
+/// Few groups are never idle while commits are slow, so their service rates prove no spare capacity.
+#[test]
+fn small_shard_refuses_nothing_while_fsync_is_slow() {
+    for (group_count, rate) in [(1, 15.0), (1, 60.0), (2, 60.0), (4, 60.0)] {
+        let scenario = Scenario {
+            group_count,
+            ..build_short_scenario(Bottleneck::Workers, 2.0 * rate, rate)
+        };
+        check_faults(&scenario, &[20], &[Fault::SlowFsync(300)]);
+    }
+}
+
 #[test]
 fn nothing_is_refused_near_the_capacity() {
     let mut requirements = Requirements::default();
