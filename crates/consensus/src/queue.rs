@@ -210,6 +210,11 @@ impl<R: Send + 'static> CommandQueue<R> {
         self.state.lock().commit_duration.get_peak()
     }
 
+    pub fn get_commit_lag(&self) -> Duration {
+        (self.state.lock().appended.front())
+            .map_or(Duration::ZERO, |batch| batch.created_at.elapsed())
+    }
+
     pub fn fail_pending(&self) {
         let mut state = self.state.lock();
         state.appended.clear();

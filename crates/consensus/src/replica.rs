@@ -242,6 +242,11 @@ impl<R: Send + 'static> Replica<R> {
         self.0.queue.get_commit_duration()
     }
 
+    /// Returns the age of this leader's oldest entry that is not applied, or zero if there is none.
+    pub fn get_commit_lag(&self) -> Duration {
+        self.0.queue.get_commit_lag()
+    }
+
     /// Makes this replica count as slow for a minute, so that it leads only if no other can.
     pub fn record_demotion(&self) {
         (self.0.shared.latencies.lock()).record_demotion(Duration::ZERO);

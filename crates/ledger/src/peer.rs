@@ -5,7 +5,11 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bulwark_consensus::{
     ArchivePage, ArchiveRefusal, ArchiveRequest, Identity, Network, ReplicaIndex,
 };
-use bulwark_types::{ids::AgentId, time::Timestamp, wire};
+use bulwark_types::{
+    ids::{AgentId, NodeId},
+    time::Timestamp,
+    wire,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +47,13 @@ pub(crate) enum PeerRequest {
         /// The index and the time of the archive's state.
         last_entry: (u64, Timestamp),
     },
+    /// Passes an encoded `LedgerRequest` on. Answered with `LeaderResponse`.
+    ServeClient {
+        client: NodeId,
+        /// The revision of the topology under which the caller has authenticated `client`.
+        revision: u64,
+        request: Bytes,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +68,8 @@ pub(crate) enum PeerResponse {
     AgentResponse(Bytes),
     IntactIdentity(Option<Identity>),
     ArchivePage(Result<ArchivePage, ArchiveRefusal>),
+    /// An encoded `LedgerResponse`.
+    LeaderResponse(Bytes),
 }
 
 /// What a replica needs besides its log to serve as the leader.

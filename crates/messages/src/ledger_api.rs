@@ -69,6 +69,15 @@ pub enum LedgerRequest {
     },
     /// A replica of this retired shard's heir asks for the next page. Answered with [`LedgerResponse::Exported`].
     Export(ExportCursor),
+    /// A request of an agent or a worker that a follower passes on. Answered with the leader's response.
+    Relay {
+        /// The replica that the caller cannot reach.
+        leader: u8,
+        /// Any other encoded request.
+        request: Bytes,
+        /// How long the caller waits for the response.
+        timeout_ms: u32,
+    },
 }
 
 /// How much of a retired shard its heir has imported.

@@ -11,7 +11,7 @@ pub enum Channel {
     Raft,
     /// From any bank or replica, or a worker of the shard, to a replica.
     Ledger,
-    /// Between the replicas of one shard: the calls for inputs that a follower relays to an agent.
+    /// Between the replicas of one shard: the calls that a follower relays between the leader and a client.
     Inputs,
     /// Latency-sensitive messages between the workers of one shard.
     Worker,
@@ -60,7 +60,7 @@ impl Channel {
     /// Returns the largest payload of a response, in bytes.
     pub fn get_max_response_length(self) -> usize {
         match self {
-            Self::Ledger => 8 * MIB,
+            Self::Ledger | Self::Inputs => 8 * MIB,
             _ => self.get_max_request_length(),
         }
     }

@@ -30,6 +30,8 @@ pub enum FrameKind {
     OpenStripes = 4,
     /// The last frame of its sender on a stripe.
     CloseStripe = 5,
+    /// Only gives the receiver's kernel something to acknowledge.
+    Probe = 6,
 }
 
 /// One unit of transmission.
@@ -93,6 +95,7 @@ impl Frame {
             3 => FrameKind::Unanswered,
             4 => FrameKind::OpenStripes,
             5 => FrameKind::CloseStripe,
+            6 => FrameKind::Probe,
             kind => return Err(reject_frame(format!("unknown frame kind {kind}"))),
         };
         let call_id = cursor.get_u32_le();

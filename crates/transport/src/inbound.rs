@@ -15,6 +15,7 @@ use crate::{
     dialer::Dialer,
     frame::{Frame, FrameKind},
     link::{Link, MAX_CALL_COUNT},
+    liveness::StallMonitor,
     tcp_state::{SegmentCounts, TcpStateReader},
     tls::{ConnectionId, Peer, Stream},
 };
@@ -136,6 +137,7 @@ pub(crate) struct Server {
     client_signals: Mutex<HashMap<(NodeId, Channel), Arc<Notify>>>,
     pub(crate) dialer: Dialer,
     pub(crate) read_tcp_state: TcpStateReader,
+    pub(crate) stall_monitor: StallMonitor,
     segment_counts: Mutex<HashMap<(NodeId, Channel), SegmentCounts>>,
 }
 
@@ -158,6 +160,7 @@ impl Server {
                 client_signals: Mutex::default(),
                 dialer,
                 read_tcp_state,
+                stall_monitor: StallMonitor::default(),
                 segment_counts: Mutex::default(),
             }),
             Inbox(receiver),

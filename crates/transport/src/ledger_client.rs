@@ -11,6 +11,7 @@ use bulwark_types::{
     wire,
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -18,7 +19,10 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{CallError, Channel, Network, SendError};
+use crate::{
+    CallError, Channel, Network, SendError,
+    relay::{encode_relay_request, select_relays},
+};
 
 /// The wait before a call that has failed is repeated to the same replica.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,7 +54,8 @@ pub struct LedgerError {
 /// Sends requests to the leader of one shard. Cheap to clone.
 ///
 /// A `WatchLeader` long poll at every replica reports a new leader at once, so a request never
-/// waits out its timeout at a paused or isolated one.
+/// waits out its timeout at a paused or isolated one. While the link to a running leader fails, the requests
+/// of an agent or a worker go through a follower.
 #[derive(Clone)]
 pub struct LedgerClient {
     tracker: Arc<LeaderTracker>,
@@ -64,6 +69,8 @@ struct LeaderTracker {
     /// the disks of a majority were rolled back.
     hints: Mutex<[Option<LeaderHint>; REPLICA_COUNT]>,
     leader: watch::Sender<Option<LeaderHint>>,
+    /// For each replica, the follower through which it is called.
+    relays: Mutex<[Option<u8>; REPLICA_COUNT]>,
     /// The newest entry that a response has named of each epoch, in order.
     seen_entries: watch::Sender<Vec<CommittedEntry>>,
 }
@@ -89,6 +96,29 @@ impl LeaderTracker {
             .max_by_key(|hint| (hint.epoch, hint.term));
         self.leader
             .send_if_modified(|leader| std::mem::replace(leader, newest) != newest);
+    }
+
+    fn set_relay(&self, replica: u8, relay: Option<u8>) {
+        let previous = std::mem::replace(&mut self.relays.lock()[usize::from(replica)], relay);
+        if relay.is_some() && relay != previous {
+            // The attempts in progress start again.
+            self.leader.send_modify(|_| ());
+        }
+    }
+
+    async fn maintain_relays(self: Arc<Self>) {
+        let mut hints = self.leader.subscribe();
+        while let Ok(Some(LeaderHint { replica, .. })) =
+            hints.wait_for(Option::is_some).await.map(|hint| *hint)
+        {
+            let (shard, set_relay) = (self.shard, |relay| self.set_relay(replica, relay));
+            let has_moved = hints.wait_for(|hint| hint.is_none_or(|hint| hint.replica != replica));
+            tokio::select! {
+                biased;
+                () = has_moved.map(drop) => self.set_relay(replica, None),
+                never = select_relays(&self.network, ReplicaId { shard, replica }, set_relay) => match never {},
+            }
+        }
     }
 
     async fn watch_replica(self: Arc<Self>, replica: u8) {
@@ -145,12 +175,14 @@ impl LedgerClient {
             network,
             shard,
             hints: Mutex::default(),
+            relays: Mutex::default(),
             seen_entries: watch::Sender::default(),
             leader: watch::Sender::new(None),
         });
-        let tasks = (0..REPLICA_COUNT as u8)
+        let mut tasks: JoinSet<()> = (0..REPLICA_COUNT as u8)
             .map(|replica| tracker.clone().watch_replica(replica))
             .collect();
+        tasks.spawn(tracker.clone().maintain_relays());
         Self {
             tracker,
             watch_tasks: Arc::new(Mutex::new(tasks)),
@@ -280,7 +312,12 @@ impl LedgerClient {
             .borrow_and_update()
             .ok_or(AttemptError::NoLeader)?
             .replica;
-        let node = self.tracker.get_replica_node(replica);
+        let relay = self.tracker.relays.lock()[usize::from(replica)];
+        let node = self.tracker.get_replica_node(relay.unwrap_or(replica));
+        let payload = match relay {
+            Some(_) => encode_relay_request(replica, payload, deadline - Instant::now()),
+            None => payload,
+        };
         let mut call = self
             .tracker
             .network

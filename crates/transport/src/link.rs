@@ -53,6 +53,8 @@ struct State {
     is_active: bool,
     /// The time from which the link has a connection even while it is idle.
     open_time: Option<Instant>,
+    /// When a session last took frames.
+    write_time: Option<Instant>,
 }
 
 pub(crate) struct Link {
@@ -65,6 +67,8 @@ pub(crate) struct Link {
     pub(crate) inline_sender: Option<InlineTask>,
     /// Whether a connection attempt has ended, with either result.
     has_attempt_ended: watch::Sender<bool>,
+    /// Whether the connection is stalled, or the last attempt to open one has failed.
+    is_failing: watch::Sender<bool>,
 }
 
 impl Link {
@@ -77,6 +81,7 @@ impl Link {
             has_frames: Notify::new(),
             inline_sender: channel.is_written_inline().then(InlineTask::default),
             has_attempt_ended: watch::Sender::new(false),
+            is_failing: watch::Sender::new(false),
         })
     }
 
@@ -210,6 +215,24 @@ impl Link {
         drop(receiver.wait_for(|&has_ended| has_ended).await);
     }
 
+    pub(crate) fn set_failing(&self, is_failing: bool) {
+        self.is_failing.send_replace(is_failing);
+    }
+
+    /// The link is watched while the receiver exists.
+    pub(crate) fn watch_failures(&self) -> watch::Receiver<bool> {
+        self.is_failing.subscribe()
+    }
+
+    pub(crate) fn is_watched(&self) -> bool {
+        self.is_failing.receiver_count() > 0
+    }
+
+    /// Returns the time since a session last took frames.
+    pub(crate) fn measure_write_age(&self) -> Duration {
+        (self.state.lock().write_time).map_or(Duration::MAX, |time| time.elapsed())
+    }
+
     pub(crate) fn get_queued_cost(&self) -> usize {
         self.state.lock().queued_cost
     }
@@ -217,6 +240,7 @@ impl Link {
     /// Passes the next frames to `take_frame`, without the requests of cancelled calls.
     pub(crate) fn take_batch(&self, mut take_frame: impl FnMut(Frame)) {
         let mut state = self.state.lock();
+        state.write_time = Some(Instant::now());
         let mut batch_cost = 0;
         while batch_cost < BATCH_LENGTH
             && let Some((frame, _)) = state.queue.pop_front()
@@ -229,7 +253,7 @@ impl Link {
                 call.is_sent = true;
             }
             batch_cost += frame.get_memory_cost();
-            state.is_active = true;
+            state.is_active |= frame.kind != FrameKind::Probe;
             take_frame(frame);
         }
     }

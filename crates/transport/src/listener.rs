@@ -25,8 +25,15 @@ const HANDSHAKE_LIMIT: ConnectionLimit = ConnectionLimit {
 };
 
 impl Server {
-    /// Accepts connections until the future is dropped, which also closes them.
+    /// Accepts and monitors connections until the future is dropped, which also closes the accepted ones.
     pub(crate) async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::join!(
+            self.accept_connections(listener),
+            self.stall_monitor.check_connections(&self.read_tcp_state)
+        );
+    }
+
+    async fn accept_connections(self: &Arc<Self>, listener: TcpListener) {
         // Accepted sockets inherit it.
         set_min_rto(listener.as_raw_fd(), MIN_RTO);
         let mut acceptor = Acceptor::new(listener, HANDSHAKE_LIMIT);

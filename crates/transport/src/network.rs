@@ -236,6 +236,15 @@ impl Network {
         async move { call?.wait_until(deadline).await }
     }
 
+    /// Returns a receiver of whether the link to `to` is failing. While it exists, an idle link gets probes.
+    pub(crate) fn watch_link(
+        &self,
+        to: NodeId,
+        channel: Channel,
+    ) -> Result<watch::Receiver<bool>, SendError> {
+        Ok(self.get_link(to, channel)?.watch_failures())
+    }
+
     pub(crate) fn start_call(
         &self,
         to: NodeId,

@@ -41,6 +41,7 @@ pub(crate) async fn run_link(
         idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;
         let result = (server.connect(node, channel, ConnectionId::create_primary())).await;
         link.record_attempt();
+        link.set_failing(result.is_err());
         match result {
             Ok((stream, peer)) => {
                 link.drop_stale_messages();

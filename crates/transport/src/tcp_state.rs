@@ -5,6 +5,8 @@ use std::{io, mem::MaybeUninit, os::fd::RawFd, sync::Arc, time::Duration};
 /// What a lost last segment costs beyond a round trip, instead of the kernel's 200 ms. It exceeds the
 /// 40 ms by which a peer may delay an acknowledgement.
 pub(crate) const MIN_RTO: Duration = Duration::from_millis(50);
+/// Allows at least three retransmissions. A new connection then replaces TCP's backoff.
+pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 const TCP_CA_OPEN: u8 = 0;
 const INITIAL_WINDOW_COUNT: u32 = 10;
 
@@ -29,6 +31,8 @@ pub(crate) struct TcpState {
     pub(crate) pending_length: usize,
     /// Whether a segment is missing at the receiver, so that new data would wait behind it.
     pub(crate) is_recovering: bool,
+    /// The retransmission timeouts since the last new acknowledgement.
+    pub(crate) timeout_count: u8,
     /// Since data last passed in either direction.
     pub(crate) idle_duration: Duration,
     /// With data, including retransmissions.
@@ -59,6 +63,7 @@ impl TcpState {
             reachable_window_length: get_length(info.tcpi_snd_cwnd.max(info.tcpi_snd_ssthresh)),
             pending_length: get_length(in_flight_count) + info.tcpi_notsent_bytes as usize,
             is_recovering: info.tcpi_ca_state != TCP_CA_OPEN,
+            timeout_count: info.tcpi_retransmits,
             idle_duration: Duration::from_millis(idle_ms.into()),
             sent_segment_count: info.tcpi_data_segs_out,
             lost_segment_count: (info.tcpi_total_retrans).saturating_sub(info.tcpi_dsack_dups),

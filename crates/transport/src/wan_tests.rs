@@ -31,6 +31,7 @@ const LOSSY_STATE: TcpState = TcpState {
     reachable_window_length: 3000,
     pending_length: 0,
     is_recovering: false,
+    timeout_count: 0,
     idle_duration: Duration::ZERO,
     sent_segment_count: 1000,
     lost_segment_count: 10,

@@ -16,6 +16,9 @@ use tokio::{
     task::JoinHandle,
 };
 
+/// The one follower that reaches the leader. It treats a relayed request like any other.
+const RELAY_INDEX: u8 = 3;
+
 /// Answers `WatchLeader` from `leader`, and passes other requests to the test.
 struct Replica {
     leader: watch::Sender<LeaderHint>,
@@ -35,9 +38,24 @@ impl Replica {
         tokio::spawn(async move {
             let _network = network;
             while let Some(incoming) = inbox.recv().await {
-                let LedgerRequest::WatchLeader { known_term, .. } =
-                    wire::decode(&incoming.payload).unwrap()
-                else {
+                let request = match wire::decode(&incoming.payload).unwrap() {
+                    LedgerRequest::Relay { request, .. } if index == RELAY_INDEX => {
+                        wire::decode(&request).unwrap()
+                    }
+                    LedgerRequest::Relay { .. } => {
+                        incoming
+                            .responder
+                            .respond(wire::encode(&LedgerResponse::OutcomeUnknown));
+                        continue;
+                    }
+                    request => request,
+                };
+                if let LedgerRequest::GetVoterStatus = request {
+                    let response = wire::encode(&LedgerResponse::VoterStatus(true));
+                    incoming.responder.respond(response);
+                    continue;
+                }
+                let LedgerRequest::WatchLeader { known_term, .. } = request else {
                     sender.send(incoming.responder).ok();
                     continue;
                 };
@@ -94,6 +112,39 @@ async fn a_request_at_a_silent_leader_moves_to_the_next_leader() {
     new_leader.leader.send_replace(NEW_LEADER);
     new_leader.answer_request(DONE).await;
     assert!(request.await.unwrap().unwrap().had_unknown_outcome);
+}
+
+#[tokio::test]
+async fn an_unreachable_leader_is_called_through_a_follower_until_it_is_reachable() {
+    for name in ["bank:bank-00", "worker:0:0"] {
+        check_relay(name).await;
+    }
+}
+
+async fn check_relay(client_name: &str) {
+    let cluster = build_network();
+    let listener = cluster.get_listener(parse_node("ledger:0:0"));
+    let refusals = tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    let [_cut_follower, mut relay] = [1, RELAY_INDEX].map(|index| Replica::start(&cluster, index));
+    let (network, _inbox) = cluster.start_node(parse_node(client_name));
+    let client = LedgerClient::new(network, ShardId(0));
+    let send_request = || client.request_as_bank(BankRequest::GetAccount, TIMEOUT);
+    let answer = tokio::time::timeout(TIMEOUT, relay.answer_request(DONE));
+    let (reply, _) = tokio::join!(send_request(), answer);
+    assert!(!reply.unwrap().had_unknown_outcome);
+
+    refusals.abort();
+    let mut leader = Replica::start(&cluster, 0);
+    let request_through_relay = async {
+        loop {
+            let (reply, ()) = tokio::join!(send_request(), relay.answer_request(DONE));
+            reply.unwrap();
+        }
+    };
+    tokio::select! {
+        () = request_through_relay => {}
+        result = tokio::time::timeout(TIMEOUT, leader.requests.recv()) => drop(result.unwrap()),
+    }
 }
 
 #[tokio::test]

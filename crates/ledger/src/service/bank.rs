@@ -132,6 +132,7 @@ impl Ledger {
         let view = (self.get_view)();
         let policies = self.list_policy_statuses(&view);
         let silent_workers = self.list_silent_workers(&view.topology);
+        let report_time = self.compute_report_time(ledger_time);
         let core = self.shared.core.lock();
         Ok(Directory {
             ledger_time,
@@ -143,7 +144,7 @@ impl Ledger {
                 refused_count: submissions.overloaded_count,
                 ..core.state.get_totals().clone()
             },
-            groups: (core.state.list_group_statuses(ledger_time))
+            groups: (core.state.list_group_statuses(report_time))
                 .filter(|status| view.topology.groups.contains_key(&status.group))
                 .collect(),
             policies,

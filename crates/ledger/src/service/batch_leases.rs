@@ -36,8 +36,10 @@ impl Ledger {
         request: LeaseRequest,
     ) -> Result<LeaseProposal, RequestError> {
         let (term, settings) = (request.header.id.term, self.get_settings());
+        let now = self.get_leader_time()?;
         let settings = LeaseSettings {
-            now: self.get_leader_time()?,
+            now,
+            report_time: self.compute_report_time(now),
             fee_cents: settings.fee_cents,
             clock_skew_bound_ms: settings.clock_skew_bound_ms,
             seed: self.challenge_seed,
@@ -118,12 +120,12 @@ impl Ledger {
     }
 
     pub(super) fn list_group_capacities(&self) -> Result<Vec<GroupCapacity>, RequestError> {
-        let now = self.get_leader_time()?;
+        let report_time = self.compute_report_time(self.get_leader_time()?);
         let mut assigner = self.lease_assigner.lock();
         let term = self.status.borrow().term;
         let state = &self.shared.core.lock().state;
         assigner.enter_term(state, term);
-        Ok(assigner.list_capacities(state, now))
+        Ok(assigner.list_capacities(state, report_time))
     }
 
     /// Returns a receiver that changes with the groups' capacities and the collectable jobs.

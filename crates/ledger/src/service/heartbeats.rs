@@ -16,7 +16,7 @@ impl Ledger {
         let response_time =
             (self.lock_probes()).record_heartbeat(agent, &heartbeat, Instant::now());
         sleep_until(response_time).await;
-        let time = self.wait_for_leader_time().await?;
+        let time = self.compute_report_time(self.wait_for_leader_time().await?);
         // The agent repeats the counts of a heartbeat that has no response.
         let term = self.status.borrow().term;
         (self.observations.lock()).record_heartbeat(term, agent, &heartbeat);

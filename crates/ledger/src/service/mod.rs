@@ -23,6 +23,7 @@ mod outbox;
 pub(crate) mod parameters;
 mod policies;
 mod record;
+mod relay;
 mod results;
 mod retention;
 mod retirement;
@@ -269,6 +270,16 @@ impl Ledger {
                 }
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
             }
+            (
+                NodeId::Agent(_) | NodeId::Worker(_),
+                LedgerRequest::Relay {
+                    leader,
+                    request,
+                    timeout_ms,
+                },
+            ) => Ok(self
+                .relay_request(caller, leader, request, timeout_ms)
+                .await),
             (_, LedgerRequest::GetVoterStatus) => Ok(LedgerResponse::VoterStatus(self.is_voter())),
             (NodeId::Worker(_), LedgerRequest::FetchInput { agent, digest }) => {
                 Ok(LedgerResponse::Input(self.serve_input(agent, digest).await))
@@ -358,6 +369,11 @@ impl Ledger {
                     request,
                     timeout_ms,
                 }) => ledger.relay_call(agent, request, timeout_ms).await,
+                Ok(PeerRequest::ServeClient {
+                    client,
+                    revision,
+                    request,
+                }) => Box::pin(ledger.serve_relayed_request(client, revision, &request)).await,
                 Err(error) => PeerResponse::Failed(error.to_string()),
             };
             wire::encode(&response)
@@ -418,6 +434,12 @@ impl Ledger {
         self.require_leadership()?;
         let time = self.replica.get_ledger_time();
         time.map(Timestamp).ok_or(RequestError::NotLeader)
+    }
+
+    /// Returns the time up to which the state has every report, at ledger time `now`. Offers age by this time,
+    /// since a slow commit says nothing of a group.
+    fn compute_report_time(&self, now: Timestamp) -> Timestamp {
+        now.subtract_ms(self.replica.get_commit_lag().as_millis() as u64)
     }
 
     /// Like [`Self::get_leader_time`], for a request that has waited. A pause meanwhile does not fail it.

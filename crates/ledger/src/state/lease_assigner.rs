@@ -53,6 +53,8 @@ pub struct ReadyRow {
 pub struct LeaseSettings {
     /// Ledger time.
     pub now: Timestamp,
+    /// The time up to which the state has every report.
+    pub report_time: Timestamp,
     /// The fee of each new job.
     pub fee_cents: u64,
     /// The time from a new job's cut-off to its deadline.
@@ -242,7 +244,7 @@ impl LeaseAssigner {
         let mut refusals = remove_refused_rows(state, &mut request, &draft, settings.now);
         let (mut remaining_rows, mut proposals) = (list_rows(&request), Vec::new());
         let group = (state.groups.get(&request.header.group))
-            .filter(|group| state.is_group_available(group, settings.now));
+            .filter(|group| state.is_group_available(group, settings.report_time));
         let assigned = self.groups.entry(request.header.group).or_default();
         while let Some(group) = group
             && let Some((rows, blocks)) = assigned.find_blocks(group, &draft.lease, remaining_rows)

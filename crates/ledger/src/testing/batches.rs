@@ -109,6 +109,7 @@ impl TestLog {
     pub fn build_lease_settings(&self) -> LeaseSettings {
         LeaseSettings {
             now: self.now,
+            report_time: self.now,
             fee_cents: FEE_CENTS,
             clock_skew_bound_ms: 100,
             seed: [7; 32],

@@ -222,6 +222,7 @@ impl<C> Ledger<C> {
         };
         let settings = LeaseSettings {
             now: time,
+            report_time: time,
             fee_cents: 1,
             clock_skew_bound_ms: 100,
             seed: [1; 32],

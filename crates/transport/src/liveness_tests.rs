@@ -1,0 +1,121 @@
+//! Real connections on loopback, whose sockets report retransmission timeouts on demand.
+
+use std::{collections::BTreeSet, os::fd::RawFd, sync::Arc, time::Duration};
+
+use bulwark_sealing::testing::TestCluster;
+use bulwark_types::ids::NodeId;
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    CallError, Channel, Inbox, Network, Responder,
+    dialer::Dialer,
+    inbound::Server,
+    liveness::STALL_TIMEOUT_COUNT,
+    tcp_state::{ACKNOWLEDGEMENT_TIMEOUT, TcpState},
+    testing::TestNetwork,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A replica at which the client has an open call.
+struct Replica {
+    node: NodeId,
+    /// The client's end of the connection.
+    socket: RawFd,
+    call: BoxFuture<'static, Result<Bytes, CallError>>,
+    responder: Responder,
+    _process: (Network, Inbox),
+}
+
+/// A worker with one connection to each of three replicas. None has unacknowledged data.
+struct IdleClient {
+    network: Network,
+    replicas: Vec<Replica>,
+    stalled_sockets: Arc<Mutex<BTreeSet<RawFd>>>,
+    _cluster: TestNetwork,
+}
+
+async fn start_idle_client() -> IdleClient {
+    let cluster =
+        TestNetwork::new(TestCluster::new(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).topology);
+    let [known_sockets, stalled_sockets] = [(); 2].map(|()| Arc::new(Mutex::new(BTreeSet::new())));
+    let (known, stalled) = (known_sockets.clone(), stalled_sockets.clone());
+    let read_state = Arc::new(move |socket| {
+        known.lock().insert(socket);
+        Ok(TcpState {
+            timeout_count: STALL_TIMEOUT_COUNT * u8::from(stalled.lock().contains(&socket)),
+            ..TcpState::read(socket)?
+        })
+    });
+    let client: NodeId = "worker:0:0".parse().unwrap();
+    let (identity, topology) = (cluster.identities[&client].clone(), &cluster.topology);
+    let (server, _) = Server::new(
+        identity,
+        topology.subscribe(),
+        Dialer::default(),
+        read_state,
+    );
+    let network = Network::start_server(
+        server,
+        cluster.records.clone(),
+        cluster.get_listener(client),
+    );
+    let mut replicas = Vec::new();
+    for index in 0..3 {
+        let node = format!("ledger:0:{index}").parse().unwrap();
+        let (earlier_sockets, mut process) =
+            (known_sockets.lock().clone(), cluster.start_node(node));
+        let call = network.call(node, Channel::Ledger, Bytes::new(), TIMEOUT);
+        let responder = process.1.recv().await.unwrap().responder;
+        replicas.push(Replica {
+            node,
+            socket: (&*known_sockets.lock() - &earlier_sockets)
+                .pop_first()
+                .unwrap(),
+            call: call.boxed(),
+            responder,
+            _process: process,
+        });
+    }
+    sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
+    IdleClient {
+        network,
+        replicas,
+        stalled_sockets,
+        _cluster: cluster,
+    }
+}
+
+#[tokio::test]
+async fn one_stall_closes_the_idle_connections_that_are_dropped_too() {
+    let client = start_idle_client().await;
+    let [busy, idle, healthy] = <[Replica; 3]>::try_from(client.replicas).ok().unwrap();
+    (client.stalled_sockets.lock()).extend([busy.socket, idle.socket]);
+    (client
+        .network
+        .send(busy.node, Channel::Ledger, Bytes::new()))
+    .unwrap();
+    assert!(matches!(idle.call.await, Err(CallError::Disconnected)));
+    healthy.responder.respond(Bytes::new());
+    healthy.call.await.unwrap();
+}
+
+#[tokio::test]
+async fn single_stall_of_an_idle_link_is_reported_and_loses_no_call() {
+    let mut client = start_idle_client().await;
+    let replica = client.replicas.remove(0);
+    let mut is_failing = (client.network.watch_link(replica.node, Channel::Ledger)).unwrap();
+    client.stalled_sockets.lock().insert(replica.socket);
+    for expected in [true, false] {
+        let change = is_failing.wait_for(|&actual| actual == expected);
+        timeout(TIMEOUT, change).await.unwrap().unwrap();
+        client.stalled_sockets.lock().clear();
+    }
+    replica.responder.respond(Bytes::new());
+    replica.call.await.unwrap();
+}
