@@ -66,7 +66,7 @@ def print_summary(history: History) -> None:
     for phase in dict.fromkeys(exchange.phase for exchange in history.list_exchanges("submit")):
         if (counts := measure_timeliness(history, phase)).offered_count:
             print(f"{phase}: {counts}")
-    scanned = {name: record.scanned_bytes.get(name, 0) for name in ("inputs", "seed-tables")}
+    scanned = {name: record.scanned_bytes.get(name, 0) for name in ("raft", "seed-tables")}
     print(f"{sum(record.scanned_bytes.values())} bytes of data scanned for leaks, with {scanned}")
     if missing_count := sum(
         bool(result.document.get("missing_contributors")) for _, result in history.list_results()

@@ -9,7 +9,6 @@ from random import Random
 from .agent_scenarios import restart_agents_with_links
 from .cluster import Process, stop_processes
 from .faults import FAULT_DURATIONS_SECONDS, shuffle_forever
-from .leaks import measure_bytes
 from .links import Link, block_links
 from .record import MAX_TIMEOUT_MS
 from .run import GROUP_COUNT, Run
@@ -21,7 +20,7 @@ INTERRUPTION_SECONDS = 0.4
 # The replicas that a submission reaches before its agent is killed. None is an intact submission.
 REACHED_REPLICAS = ("leader", None, "leader_and_follower", "followers")
 LOSSES = ("two_down", "two_wiped_and_all_killed", "all_killed", "two_wiped", "two_others_down")
-# The leader has the only copy, and is wiped before the retry, whose job must not depend on it.
+# Only the leader has seen the submission. It is wiped before the retry, which must not need it.
 ONLY_COPY_LOSS = "only_copy_wiped"
 BURST_JOB_COUNT = 24
 SEED_TABLE_FAULTS = (
@@ -87,14 +86,14 @@ async def interrupt_submissions(
     await submit_all(1 - agent_index)
 
 
-async def lose_replicas(run: Run, holders: list[Process], loss: str) -> None:
-    """Applies one of `LOSSES` to `holders`, which starts with those that have the most inputs.
+async def lose_replicas(run: Run, replicas: list[Process], loss: str) -> None:
+    """Applies one of `LOSSES` to `replicas`, whose first replicas are lost first.
 
-    Also kills every worker and agent, since they may have the inputs in memory. Returns once
+    Also kills every worker and agent, which have the only copies of the inputs. Returns once
     the jobs have ended, and every process has recovered.
     """
-    wiped = {"all_killed": [], "two_others_down": holders[1:3]}.get(loss, holders[:2])
-    survivors = [] if loss.endswith("killed") else [x for x in holders if x not in wiped]
+    wiped = {"all_killed": [], "two_others_down": replicas[1:3]}.get(loss, replicas[:2])
+    survivors = [] if loss.endswith("killed") else [x for x in replicas if x not in wiped]
     targets = [process for process in run.cluster.processes if process not in survivors]
     run.recorder.add_event("fault", f"{loss}: wipe {[process.name for process in wiped]}")
     await stop_processes(targets)
@@ -118,15 +117,12 @@ async def run_input_loss(run: Run, links: list[Link], reached: str | None, loss:
     await wait_for_full_shard(run)
     leader = await find_role_holder(run, "ledger:", "bulwark_ledger_is_leader")
     run.start_phase("inputs")
-    sizes = {item: measure_bytes(item.data_directory / "inputs") for item in replicas}
     await interrupt_submissions(run, links, leader, reached, loss)
     live_count = len(run.clients.submitters.keys() - run.recorder.delivered_job_ids)
     print(f"{live_count} acknowledged jobs are live", flush=True)
-    # The replicas that have stored the most come first.
-    for replica in replicas:
-        sizes[replica] -= measure_bytes(replica.data_directory / "inputs")
-    holders = sorted(replicas, key=lambda item: (sizes[item], item is not leader))
-    await lose_replicas(run, holders, "two_down" if loss == ONLY_COPY_LOSS else loss)
+    followers = run.random.sample([x for x in replicas if x is not leader], len(replicas) - 1)
+    replicas = [leader, *followers]
+    await lose_replicas(run, replicas, "two_down" if loss == ONLY_COPY_LOSS else loss)
     return live_count
 
 

@@ -92,6 +92,7 @@ pub enum Outcome {
     LedgerUnavailable,
     DeadlinePassed,
     InvalidCandidates,
+    /// Only in imported audit lines.
     OperatedCandidate,
     InvalidRequest,
     /// A recorded contribution has not left, and will be requested again.
@@ -109,7 +110,6 @@ impl From<ContributionFailureReason> for Outcome {
             LedgerUnavailable => Self::LedgerUnavailable,
             DeadlinePassed => Self::DeadlinePassed,
             InvalidCandidates => Self::InvalidCandidates,
-            OperatedCandidate => Self::OperatedCandidate,
             // Only a submitter reports the last two.
             InvalidRequest | NoAnswer | InvalidResponse => Self::InvalidRequest,
         }

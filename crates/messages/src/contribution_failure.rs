@@ -31,10 +31,8 @@ pub enum ContributionFailureReason {
     LedgerUnavailable,
     /// The request arrived after the job's deadline.
     DeadlinePassed,
-    /// The bank's topology does not have the candidate groups.
+    /// The bank's topology does not have the batch's group or shard.
     InvalidCandidates,
-    /// The submitter operates a member of a candidate group that it could have avoided.
-    OperatedCandidate,
     /// The request is malformed, or contradicts itself or the bank's settings.
     InvalidRequest,
     /// The bank did not answer in time. The submitter reports this.
@@ -45,7 +43,7 @@ pub enum ContributionFailureReason {
 
 impl ContributionFailureReason {
     /// The reasons that a contributor itself gives.
-    pub const REFUSALS: [Self; 9] = [
+    pub const REFUSALS: [Self; 8] = [
         Self::BudgetExhausted,
         Self::PolicyNotApproved,
         Self::SourceUnavailable,
@@ -53,7 +51,6 @@ impl ContributionFailureReason {
         Self::LedgerUnavailable,
         Self::DeadlinePassed,
         Self::InvalidCandidates,
-        Self::OperatedCandidate,
         Self::InvalidRequest,
     ];
 
@@ -77,7 +74,6 @@ impl ContributionFailureReason {
             Self::LedgerUnavailable => "ledger_unavailable",
             Self::DeadlinePassed => "deadline_passed",
             Self::InvalidCandidates => "invalid_candidates",
-            Self::OperatedCandidate => "operated_candidate",
             Self::InvalidRequest => "invalid_request",
             Self::NoAnswer => "no_answer",
             Self::InvalidResponse => "invalid_response",

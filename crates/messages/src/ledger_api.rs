@@ -506,7 +506,7 @@ pub struct CallbackPage<T = JobRecord> {
     pub callbacks: Vec<(CallbackId, T)>,
 }
 
-/// A job without its sealed inputs.
+/// A job's header, fee and state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobRecord {
     /// The job's header.
@@ -586,7 +586,7 @@ impl AddAssign for Account {
     }
 }
 
-/// The leader's view of its shard, from which agents pick candidates. Not linearizable.
+/// The leader's view of its shard. Not linearizable.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Directory {
     /// Ledger time when the response was built. Agents derive deadlines from it.
@@ -677,7 +677,7 @@ pub struct GroupStatus {
     pub stock_block_count: u64,
     /// Jobs that the group is evaluating.
     pub leased_count: u32,
-    /// Queued jobs that have the group as a candidate.
+    /// Jobs of the group that wait for another lease.
     pub queued_count: u32,
     /// The coordinator's newest report.
     pub health: GroupHealth,

@@ -113,11 +113,6 @@ impl LeaseEvaluation {
         &self.lease
     }
 
-    /// Returns the lease's digest. Only messages of a peer with the same one may be handled.
-    pub fn get_lease_digest(&self) -> Digest {
-        self.lease_digest
-    }
-
     /// Unseals each input that this member has not read and `get_input` returns. It retries earlier errors.
     pub fn read_inputs<'a>(
         &mut self,

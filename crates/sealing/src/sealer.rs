@@ -97,11 +97,6 @@ impl Sealer {
         }
     }
 
-    /// Returns the key with which workers authenticate this sealer's inputs.
-    pub fn get_verifying_key(&self) -> PublicKey {
-        self.verifying_key
-    }
-
     /// Returns the keys of `group`, which must be in `shard`, with the table `reported_id` if it can be derived.
     fn prepare_group(
         &mut self,

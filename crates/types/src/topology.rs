@@ -193,7 +193,7 @@ impl BankEntry {
 pub struct GroupEntry {
     /// The shard that leases jobs to the group.
     pub shard: ShardId,
-    /// A draining group finishes its jobs, and is no candidate for new ones.
+    /// A draining group finishes its jobs, and gets no new ones.
     #[serde(default)]
     pub is_draining: bool,
     /// The members refresh their key shares whenever this increases.
