@@ -169,21 +169,6 @@ pub struct Lease<J = Arc<Job>> {
     pub job: J,
 }
 
-impl<J> Lease<J> {
-    /// Returns the same grant with another form of its job.
-    pub fn replace_job<T>(&self, job: T) -> Lease<T> {
-        Lease {
-            token: self.token,
-            group: self.group,
-            attempt: self.attempt,
-            blocks: self.blocks,
-            challenge: self.challenge,
-            admission_revision: self.admission_revision,
-            job,
-        }
-    }
-}
-
 /// Why a group signed a failure.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
