@@ -11,4 +11,6 @@ have timed out, after about 1.5 s, and four checks at 250 ms have agreed. The su
 **Not fixed.** No change was tried. Fewer checks would move leadership whenever clients reconnect. A faster signal needs clients to tell the followers that the leader does not
 answer, which is a change of the protocol.
 
+**Since [relays](outages.md),** clients no longer wait for that handover. The cell passed with 366 of 366 admitted jobs on time, and failed once on a starved host.
+
 **Test.** `test_admitted_jobs_are_on_time_when_the_leader_becomes_unreachable` is expected to fail. It runs only with `BULWARK_FAULT_MATRIX=1`.

@@ -20,6 +20,8 @@ If an unrelated client that was down at the handover returns, the limit applies 
 **Tests.** `leadership_moves_to_the_replica_that_agents_and_workers_reach` and `leadership_moves_to_a_replica_that_every_client_reaches`. The latter replaces a
 test that demanded ten handovers in a row for one client, each within 3 s, which is the abuse that the interval prevents. It demands two handovers in one cut, each within 15 s.
 
+**Since [relays](outages.md),** the following gives 503 only while no follower has the leader's revision.
+
 **Open.** If a leader's cut heals, it is elected again, and a second cut follows within 10 minutes, its cut-off clients get 503 for the rest of that interval.
 `leadership_moves_after_every_new_cut_of_one_client` has the replaced test's ten rounds, and is expected to fail.
 

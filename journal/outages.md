@@ -8,6 +8,27 @@ was 80 to 200 on 32 cores. So 30/s is half of a nominal capacity of 60/s, not of
 
 The kernel had no `netem`, so the delay comes from the preloaded library of `bulwark bench`. That library also gives each process a group ID, by which the fault matrix's nftables rules tell dialers apart.
 
+## Runs
+
+Each cell is one run: failed checks of 560, the time from the first to the last, and the load average.
+
+| Case | Before | With probes and relays | And the offers | And the window |
+|---|---|---|---|---|
+| `leader_cut_from_workers` | 130, 4.8 s, 127; 125, 4.6 s, 119 | 0, 79 | | |
+| `leader_cut_from_banks` | 178, 16 s, 131; 58, 2.6 s, 123 | 0, 79 | | |
+| `connections_dropped` | 335, 16 s, 131; 165, 9.6 s, 139 | 0, 79 | | |
+| `slow_fsync` | | 274, 14 s, 95 | 191, 12 s, 126 | 0, 123 |
+| `bank_cut_from_workers` | 0, 136 | 0, 95 | | |
+| `leader_lost`, `site_lost`, `group_lost` | | 0; at 96, 133 and 79 | | |
+| `agent_lost` | | | | 0, 123 |
+| 5% loss on every link, side by side | 0, p99 0.58 s, 129 | 0, p99 0.66 s, 129 | | |
+
+The runs before had the busier host, and the 16 s include its 429s. Probes and relays were not measured apart; each of their unit tests fails without its rule.
+
+**Runs on a starved host.** While a test suite ran at a higher priority (load average 140 to 206), the last build lost 27 to 92% in `site_lost`, `connections_dropped`, both cuts of the leader,
+`bank_cut_from_banks`, `slow_fsync` and `group_lost`. All but `leader_cut_from_workers` had 429s before the fault. Without any fault, the first and the last build then lost 137 and 133 of 560 side by side.
+Three cells of the fault matrix failed in that period too: `leader.inbound`, `leader.cut-link.agent` and `leader.cut-link.coordinator`.
+
 ## Causes
 
 | Symptom | Cause | Change |
