@@ -1,0 +1,41 @@
+# Review of the tests that changed with batches
+
+**Problem.** Deleting the former submission path removed or changed many tests. Each needs a successor for the same promise, and no fault test may get weaker. A model that wrote none of the changes reviewed them at cbfac889.
+
+**Method.** A script listed the test functions and planted bugs at 1ae7cd0 (1,493), 8ce824c7 (1,765) and cbfac889 (1,811), and looked up each removed name in the journal. Of the 145 that went after 8ce824c7, 41 were not named
+in full, and of the 314 that went before, 48. Outside admission, a row of `test-successors-*.md` covers those by their file or a short name, or the mechanism is gone. The diffs since 8ce824c7 of the suites below were then read.
+The successors in sealing, the worker, the ledger's `shard` tests, the journal and PostgreSQL were matched by name only, and the simulator's lease checker was not read. Every planted bug's patch applies; none was run.
+
+## Verdicts
+
+| Change | Verdict |
+|---|---|
+| The simulator's capped link: long Raft messages no longer wait behind bulk data | Accepted. Raft has its own connections in production. Calls to agents now count as bulk data, which is stricter. |
+| The failover's bounds on copies and prefetches are gone | Accepted. The mechanism is gone, and the bounds on latency, leases, refusals and expiries are unchanged. |
+| `outages.rs` | Accepted. A submitter can no longer name a missing bank. The live bank is now cut off, and a job that must finish has to omit exactly the silent one. |
+| The simulator's random faults | Stricter: agents fail too |
+| The expected failure HANG29 in `slow.rs` accepts any panic with `P8: ` | Weaker. Another violation of P8 in that scenario would go unnoticed. |
+| The fault matrix | Stricter: the agent at a cut link's other end submits too |
+| `tests/test_load.py` | Unchanged since 1ae7cd0 |
+| `tests/promises`: a later book or outage is accepted for a job that may have been collected again | Accepted, as P1 now reads. But any earlier fault of a worker or a replica in the run widens the period, so under random faults it ends at the decision for nearly every job. |
+| `lost_disk_restores_no_query_…` waits for a 200 from `/readyz` | Accepted. The former wait accepted a degraded agent, and the test now also asserts the refusal's reason. |
+| `docs/guarantees.md` against 1ae7cd0 | No promise is weaker, except by design: P1's collecting again and its budget units, lost outcomes after a recovery, and P11's two opt-outs. It named 11 tests that no longer existed, and b9c66d31 names their successors. |
+| `admission/tests/overload` became `admission/tests/scheduler` | **Weaker**; see below |
+
+## Admission
+
+Nine scenarios that the credits passed had no run like them. The review ported seven to the scheduler's model (`changing_loads.rs`), with their loads and limits. At cbfac889 four of them failed:
+
+| Scenario | Result | Limit |
+|---|---|---|
+| Checks after jobs with long timeouts were stuck for 60 s | All 196 refused | None |
+| The other banks beside a new burst, on the leader's link | 3.2% refused | None |
+| Goodput after a loss of two thirds of the capacity | 87% and 89% | 90% |
+| 1.4 times the capacity of a shared host, at 35 ms | 0.59% late | 0.1% |
+
+In the model, a stall of 3 to 10 s also caused refusals for 5 to 8 s after its end. On real processes, pausing the workers for 5 or 20 s caused none, and a stall of every replica's `fsync` for 5 s caused 3 s of them.
+
+Two are not ported: the submitter's slow link, which the leader cannot see and `docs/admission.md` lists as a limit, and stuck jobs while they are live.
+
+`known_misses.rs` also exempts runs that had to pass before, such as a long failover (5% lost) and a slow bank (0.7%) on the slowest network. The former expected failures HANG25, HANG26 and HANG28 are among its entries, so
+they are bounded and not fixed. The small shard's test allows 0.1% of late jobs instead of none, and the suite passes only with seed 1.
