@@ -13,7 +13,9 @@ use tracing_subscriber::{
 };
 
 use crate::{
-    ConfigFile, NodeContext, admin, context::bind_listener, records::exchange_records_forever,
+    ConfigFile, NodeContext, admin,
+    context::bind_listener,
+    records::{exchange_records_forever, store_record},
 };
 
 /// The environment variable with the log filter, such as `debug` or `info,bulwark_transport=debug`.
@@ -106,9 +108,17 @@ where
         context.network.clone(),
         context.topology.clone(),
     ));
+    let (data_directory, records) = (
+        context.config.data_directory.clone(),
+        context.records.clone(),
+    );
     let mut role = tokio::spawn(run_role(context));
     tokio::select! {
-        result = &mut role => return result?,
+        result = &mut role => {
+            // A role ends when a record declares a recovery, and its next start needs that record.
+            store_record(&data_directory, &records);
+            return result?;
+        }
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }

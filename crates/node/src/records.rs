@@ -6,7 +6,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -62,15 +62,25 @@ pub fn load_records(config: &NodeConfig) -> Result<RecordStore> {
     }
 }
 
-/// A failure is only logged, so that a process with a full disk still follows the cluster.
-fn store_record(data_directory: &Path, record: &SignedRecord) {
-    tracing::info!(record.revision, cluster_id = %record.cluster_id, "using the cluster record");
-    let (path, text) = (data_directory.join(RECORD_FILE), record.to_json());
+/// Writes the newest record of `store`. A failure is only logged, so that a process with a full disk still
+/// follows the cluster.
+pub(crate) fn store_record(data_directory: &Path, store: &RecordStore) {
+    /// Keeps a write of an older record from finishing last.
+    static WRITE_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = WRITE_LOCK.lock();
+    let (path, text) = (
+        data_directory.join(RECORD_FILE),
+        store.get_record().to_json(),
+    );
     if !fs::read_to_string(&path).is_ok_and(|stored_text| stored_text == text)
         && let Err(error) = bulwark_storage::replace_file(&path, text.as_bytes())
     {
         tracing::warn!(?path, %error, "cannot store the cluster record");
     }
+}
+
+fn log_record(record: &SignedRecord) {
+    tracing::info!(record.revision, cluster_id = %record.cluster_id, "using the cluster record");
 }
 
 /// Like [`load_records`], and from now on follows the installed file and stores each newest record.
@@ -86,11 +96,14 @@ pub(crate) fn watch_records(config: &NodeConfig, readiness: Readiness) -> Result
     reload_on_change(paths, None, install, |(), ()| {})?;
 
     let (directory, mut receiver) = (config.data_directory.clone(), store.subscribe());
-    store_record(&directory, &store.get_record());
+    log_record(&store.get_record());
+    store_record(&directory, &store);
+    let watched_store = store.clone();
     tokio::spawn(async move {
         while receiver.changed().await.is_ok() {
-            let (directory, record) = (directory.clone(), receiver.borrow_and_update().clone());
-            drop(tokio::task::spawn_blocking(move || store_record(&directory, &record)).await);
+            log_record(&receiver.borrow_and_update());
+            let (directory, store) = (directory.clone(), watched_store.clone());
+            drop(tokio::task::spawn_blocking(move || store_record(&directory, &store)).await);
         }
     });
     Ok(store)

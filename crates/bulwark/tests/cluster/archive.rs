@@ -4,7 +4,10 @@ use std::{fs, process::Command};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
 use bulwark_ledger::store::{DiskStore, EntryKey, TerminalStore};
-use bulwark_types::ids::{BankId, NodeId};
+use bulwark_types::{
+    ids::{BankId, NodeId, ShardId},
+    record::{RECORD_FILE, SignedRecord},
+};
 use serde_json::Value;
 
 use crate::{
@@ -125,10 +128,17 @@ async fn archive_that_joins_under_load_and_faults_restores_every_job_after_the_l
 
     let has_exited = async || !cluster.reap_exited_processes().is_empty();
     wait_until("the archive leaves its epoch", has_exited).await;
-    run_successfully(directory, "install --bundle authority/public archive-0-0").await;
+    // Its operator has not installed the revision, so its next start depends on the stored record.
+    let read_record = |path| SignedRecord::from_json(&fs::read_to_string(path).unwrap()).unwrap();
+    let data_directory = cluster.get_process(archive).unwrap().data_directory;
+    assert_eq!(
+        read_record(data_directory.join(RECORD_FILE)).get_epoch(ShardId(0)),
+        1
+    );
     cluster.spawn_process(archive).unwrap();
     let later_job = desk.run_check("later", &build_request("later")).await;
     wait_for_archive(&cluster).await;
+    run_successfully(directory, "install --bundle authority/public archive-0-0").await;
     run_successfully(directory, &format!("{BACKUP} second")).await;
     recover_shard(&cluster, 0, "second").await;
     assert_eq!(
