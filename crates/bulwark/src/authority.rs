@@ -495,8 +495,9 @@ fn remove_shard(
     status: &StatusArguments,
     shard: ShardId,
 ) -> anyhow::Result<()> {
-    let heir = find_heir(&*authority.bundle.read_record()?, shard)?;
-    status.check_status(|status| check_import(status, shard, heir))?;
+    let record = authority.bundle.read_record()?;
+    let heir = find_heir(&record, shard)?;
+    status.check_status(|status| check_import(status, &record, shard, heir))?;
     authority.remove_shard(shard)?;
     println!("stop the processes of shard {shard} once every agent has this revision");
     Ok(())

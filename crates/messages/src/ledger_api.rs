@@ -618,8 +618,10 @@ pub struct Directory {
 /// What a shard has of a retired one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportStatus {
-    /// Whether the retired shard can be removed without a loss.
+    /// Whether it has all of that shard, as of `source_epoch`.
     pub is_complete: bool,
+    /// The epoch of the shard that has exported it. A later recovery of that shard outdates the import.
+    pub source_epoch: u32,
     /// Its retained terminal entries.
     pub entry_count: u64,
 }

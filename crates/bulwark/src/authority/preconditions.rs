@@ -90,10 +90,21 @@ pub fn check_shards(
     Ok(())
 }
 
-/// Checks that `heir` has imported all of `shard`.
-pub fn check_import(status: &ClusterStatus, shard: ShardId, heir: ShardId) -> anyhow::Result<()> {
+/// Checks that `heir` has imported all of `shard`, in its present epoch under `record`.
+pub fn check_import(
+    status: &ClusterStatus,
+    record: &ClusterRecord,
+    shard: ShardId,
+    heir: ShardId,
+) -> anyhow::Result<()> {
     let import = (get_directory(status, heir)?.imports.get(&shard))
         .with_context(|| format!("shard {heir} has not begun to import shard {shard}"))?;
+    let epoch = record.get_epoch(shard);
+    ensure!(
+        import.source_epoch == epoch,
+        "shard {heir} has imported epoch {} of shard {shard}, expected epoch {epoch}",
+        import.source_epoch
+    );
     ensure!(
         import.is_complete,
         "shard {heir} is importing shard {shard}, and has {} of its entries",

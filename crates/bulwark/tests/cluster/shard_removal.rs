@@ -72,6 +72,15 @@ async fn stop_removed_shard(
     }
 }
 
+/// Waits until shard 0 has a complete import of shard 1.
+async fn wait_for_import(desk: &Desk) {
+    wait_until("the import is complete", async || {
+        let status: Value = desk.fetch_json("/v1/cluster").await;
+        status["shards"]["0"]["imports"]["1"]["is_complete"] == true
+    })
+    .await
+}
+
 /// Returns a request that fits alone, and not together with another one about `borrower_id`.
 fn build_large_request(borrower_id: &str) -> Value {
     json!({
@@ -229,17 +238,9 @@ async fn heir_that_lacks_a_removed_shard_reports_its_jobs_as_lost() {
     back_up_replica(&cluster, 0, 0, "backup").await;
     run_authority(&cluster, "retire-shard 1 --force").await;
     install_selectively(&cluster, |_| true).await;
-    let wait_for_import = async || {
-        wait_until("the import is complete", async || {
-            let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
-            (status.shards[&ShardId(0)].as_ref())
-                .is_some_and(|heir| heir.imports.values().any(|import| import.is_complete))
-        })
-        .await
-    };
-    wait_for_import().await;
+    wait_for_import(&desk).await;
     recover_shard(&cluster, 0, "backup").await;
-    wait_for_import().await;
+    wait_for_import(&desk).await;
     run_authority_when_ready(&cluster, "remove-shard 1").await;
     stop_removed_shard(&cluster, std::slice::from_ref(&desk), 1, &processes).await;
     assert_eq!(run_checks(&desk, "key").await, jobs);
@@ -248,7 +249,7 @@ async fn heir_that_lacks_a_removed_shard_reports_its_jobs_as_lost() {
 
     // After it, only a backup from after the import has the jobs.
     recover_shard(&cluster, 0, "backup").await;
-    wait_for_import().await;
+    wait_for_import(&desk).await;
     let (ids, last_cursor) = list_jobs(&desk, "v1".into()).await;
     assert_eq!(ids.len(), jobs.iter().filter(|job| is_kept(job)).count());
     assert_ne!(last_cursor.rsplit('.').next(), cursor.rsplit('.').next());
@@ -313,4 +314,50 @@ async fn premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operat
     let is_kept = |job: &&JobDocument| topology.get_job_shard(job.job_id) != ShardId(1);
     wait_for_count(jobs.iter().filter(is_kept).count()).await;
     assert!(fetch_account().await["recovery_id"].is_string());
+}
+
+#[tokio::test]
+async fn removal_brings_back_no_job_that_a_recovery_of_the_retired_shard_has_lost() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, topology) = (connect_desk(&cluster), cluster.get_topology());
+    let processes = list_processes(&cluster, 1);
+    let kept_jobs = run_checks(&desk, "kept").await;
+    // A recovery keeps only the decisions that a later entry certifies.
+    run_checks(&desk, "certifying").await;
+    back_up_replica(&cluster, 1, 0, "source").await;
+    let mut lost_jobs = run_checks(&desk, "lost").await;
+    lost_jobs.retain(|job| topology.get_job_shard(job.job_id) == ShardId(1));
+    run_authority(&cluster, "retire-shard 1 --force").await;
+    install_selectively(&cluster, |_| true).await;
+    wait_for_import(&desk).await;
+    save_status(&cluster).await;
+    let directory = cluster.get_directory();
+    std::fs::rename(directory.join("status.json"), directory.join("old.json")).unwrap();
+    back_up_replica(&cluster, 0, 0, "heir").await;
+
+    recover_shard(&cluster, 1, "source").await;
+    // That backup has the import of the former epoch.
+    recover_shard(&cluster, 0, "heir").await;
+    let retried_jobs = run_checks(&desk, "lost").await;
+    let account: Value = desk.fetch_json("/v1/account").await;
+    let (ids, _) = list_jobs(&desk, "v1".into()).await;
+    let removal = "authority remove-shard 1 --directory authority --status old.json";
+    assert_refused(directory, removal, &["expected epoch 1"]).await;
+    run_authority_when_ready(&cluster, "remove-shard 1").await;
+    stop_removed_shard(&cluster, std::slice::from_ref(&desk), 1, &processes).await;
+
+    assert_eq!(desk.fetch_json::<Value>("/v1/account").await, account);
+    assert_eq!(list_jobs(&desk, "v1".into()).await.0, ids);
+    assert_eq!(run_checks(&desk, "kept").await, kept_jobs);
+    assert_eq!(run_checks(&desk, "lost").await, retried_jobs);
+    assert!(!lost_jobs.is_empty());
+    for job in lost_jobs {
+        let request = desk.build_read(&format!("/v1/checks/{}", job.job_id));
+        assert_eq!(request.send().await.unwrap().status(), 404);
+    }
 }

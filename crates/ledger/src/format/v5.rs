@@ -300,7 +300,8 @@ define_stored_types! {
     };
     struct ExportCursor = ledger_api::ExportCursor { recovery_id: u64, position: ExportPosition };
     struct ImportedHistory = state::imports::ImportedHistory {
-        origin: u16, recovery_id: u64, is_complete: bool, banks: Vec<(u16, Bank)>,
+        origin: u16, recovery_id: u64, source: u16, source_epoch: u32, is_complete: bool,
+        callbacks: Vec<(u16, Vec<(u64, u64)>)>, banks: Vec<(u16, Bank)>,
     };
     struct OpenImport = state::imports::OpenImport { source: u16, cursor: ExportCursor, offset: u64 };
     struct Imports = state::imports::Imports {
@@ -315,7 +316,7 @@ define_stored_types! {
         Nothing,
     };
     struct ImportPage = state::ImportPage {
-        source: u16, heir: u16, cursor: ExportCursor, next_position: Option<ExportPosition>, content: PageContent,
+        source: u16, source_epoch: u32, heir: u16, cursor: ExportCursor, next_position: Option<ExportPosition>, content: PageContent,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {

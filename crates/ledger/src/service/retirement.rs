@@ -21,22 +21,24 @@ use crate::{command::Command, store::EntryKey};
 
 /// Limits an import to about 10,000 jobs/s. A faster one would push the keys of new jobs out of `recent_keys`.
 const PAGE_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a leader checks whether it lacks an import.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The timeout of a page, and the wait after a failed one.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Ledger {
     /// Imports each shard of which this one is the heir, while this replica leads.
     pub(crate) async fn import_shards_forever(&self, network: &Network) -> Infallible {
-        let mut records = self.records.subscribe();
         loop {
             self.wait_for_leadership().await;
-            let record = records.borrow_and_update().clone();
+            let record = self.records.get_record();
             let source = (record.retirements.iter()).find(|&(&source, retirement)| {
                 retirement.heir == self.shard && self.find_import(source).is_none()
             });
             match source {
                 Some((&source, _)) => self.import_shard(network, source).await,
-                None => drop(records.changed().await),
+                // The next record can retire a shard, and its log entry can discard an import.
+                None => sleep(POLL_INTERVAL).await,
             }
         }
     }
@@ -74,8 +76,11 @@ impl Ledger {
             LedgerResponse::Rejected(reason) => return Err(reason),
             _ => return Err("the response has the wrong type".into()),
         };
-        if !matches!(&command, Command::Import(page) if page.source == source) {
-            return Err(format!("the response is no page of shard {source}"));
+        let is_current = |page| !self.shared.core.lock().state.is_page_outdated(page);
+        if !matches!(&command, Command::Import(page) if page.source == source && is_current(page)) {
+            return Err(format!(
+                "the response is no page of the present epoch of shard {source}"
+            ));
         }
         let proposal = async {
             self.commit_min_version().await?;
@@ -119,7 +124,9 @@ impl Ledger {
             let sequences = (start..self.get_retained_sequences().end).take(BATCH_ENTRY_COUNT);
             entries = (self.read_entries(sequences.map(EntryKey::Sequence).collect())).await?;
         }
-        let page = (self.shared.core.lock().state).build_export_page(shards, position, entries);
+        let epoch = self.config.identity.epoch;
+        let page =
+            (self.shared.core.lock().state).build_export_page(shards, epoch, position, entries);
         Ok(LedgerResponse::Exported(Command::Import(page).encode()))
     }
 

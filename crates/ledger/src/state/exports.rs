@@ -48,11 +48,12 @@ impl LedgerState {
         }
     }
 
-    /// Returns the page of `source`, which is this shard, at `position`. For [`ExportPosition::Entries`], `entries`
-    /// are the stored ones from that position on.
+    /// Returns the page of `source`, which is this shard in `source_epoch`, at `position`.
+    /// For [`ExportPosition::Entries`], `entries` are the stored ones from that position on.
     pub fn build_export_page(
         &self,
         (source, heir): (ShardId, ShardId),
+        source_epoch: u32,
         position: ExportPosition,
         entries: Vec<Arc<TerminalEntry>>,
     ) -> ImportPage {
@@ -62,7 +63,7 @@ impl LedgerState {
                     bank: BankId(0),
                     entry_number: 0,
                 };
-                (self.export_start(source), Some(next))
+                (self.export_start(source, source_epoch), Some(next))
             }
             ExportPosition::Registers { bank, entry_number } => {
                 let (content, next) = self.export_registers(bank, entry_number);
@@ -76,6 +77,7 @@ impl LedgerState {
         };
         ImportPage {
             source,
+            source_epoch,
             heir,
             cursor: ExportCursor {
                 recovery_id: self.get_recovery_id(),
@@ -86,7 +88,7 @@ impl LedgerState {
         }
     }
 
-    fn export_start(&self, source: ShardId) -> PageContent {
+    fn export_start(&self, source: ShardId, source_epoch: u32) -> PageContent {
         let imported = (self.list_complete_histories())
             .map(|(base, history)| (base, history.origin, history.recovery_id));
         let histories = imported.chain([(0, source, self.get_recovery_id())]);
@@ -94,7 +96,10 @@ impl LedgerState {
             let history = ImportedHistory {
                 origin,
                 recovery_id,
+                source,
+                source_epoch,
                 is_complete: false,
+                callbacks: BTreeMap::new(),
                 banks: BTreeMap::new(),
             };
             (base, history)

@@ -1,8 +1,8 @@
 //! The jobs of removed shards. Cursors count a shard's entries, and periods search them by time, so they cannot
 //! join the heir's own sequence. Each history gets its own range of bank sequence numbers, from its *base* on.
 //!
-//! Invariant: a complete history equals that of its sealed shard under one recovery ID, less what retention has
-//! removed since. An entry whose base has no history counts as pruned.
+//! Invariant: a complete history equals that of its sealed shard in one epoch, less what retention has removed
+//! since, and the logged record has no later epoch of that shard. An entry whose base has no history counts as pruned.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -10,11 +10,12 @@ use bulwark_messages::ledger_api::{Account, ExportCursor, ExportPosition, Import
 use bulwark_types::{
     hold_table::{HoldEntry, HoldRegister, HoldTable},
     ids::{BankId, GroupId, PublicKey, ShardId},
+    record::ClusterRecord,
     sibling_register::SiblingRegister,
     time::Timestamp,
 };
 
-use super::{Event, LedgerState, TerminalEntry, bank::Bank};
+use super::{Event, LedgerState, TerminalEntry, bank::Bank, range_set::RangeSet};
 
 /// The distance between two bases. The shard's own history has base 0.
 const BASE_STEP: u64 = 1 << 48;
@@ -27,7 +28,12 @@ pub(crate) fn get_base(bank_sequence: u64) -> u64 {
 pub(crate) struct ImportedHistory {
     pub origin: ShardId,
     pub recovery_id: u64,
+    /// The shard that has exported it: `origin`, or a former heir of that.
+    pub source: ShardId,
+    pub source_epoch: u32,
     pub is_complete: bool,
+    /// The sequence numbers under which this shard's outboxes got its undelivered callbacks.
+    pub callbacks: BTreeMap<BankId, RangeSet>,
     /// Only their totals and sequence numbers are used.
     pub banks: BTreeMap<BankId, Bank>,
 }
@@ -54,6 +60,7 @@ pub(crate) struct Imports {
 #[derive(Debug, Clone)]
 pub struct ImportPage {
     pub(crate) source: ShardId,
+    pub(crate) source_epoch: u32,
     pub(crate) heir: ShardId,
     pub(crate) cursor: ExportCursor,
     /// `None` in the last page.
@@ -166,6 +173,7 @@ impl LedgerState {
             let counts = (history.banks.values()).map(|bank| bank.entry_count - bank.pruned_count);
             let status = ImportStatus {
                 is_complete: history.is_complete,
+                source_epoch: history.source_epoch,
                 entry_count: counts.sum(),
             };
             (history.origin, status)
@@ -187,7 +195,36 @@ impl LedgerState {
 
     fn discard_open_import(&mut self) {
         self.imports.open_import = None;
-        (self.imports.histories).retain(|_, history| history.is_complete);
+        self.discard_histories(|history| !history.is_complete);
+    }
+
+    /// Removes the selected histories and their undelivered callbacks. Holds and fences stay, since they only restrict.
+    fn discard_histories(&mut self, is_selected: impl Fn(&ImportedHistory) -> bool) {
+        let histories = (self.imports.histories).extract_if(.., |_, history| is_selected(history));
+        for (id, sequences) in histories.flat_map(|(_, history)| history.callbacks) {
+            let outbox = &mut self.banks.entry(id).or_default().outbox;
+            (sequences.list_within(0..u64::MAX))
+                .for_each(|sequence| outbox.remove_value(sequence, u32::MAX));
+        }
+    }
+
+    /// Discards the import of each shard that the `next` record shows as recovered since. A shard whose removal is
+    /// already logged has no replicas that could consent to a recovery, so its import stays.
+    pub(super) fn discard_outdated_imports(&mut self, next: &ClusterRecord) {
+        let logged = self.record.clone();
+        let is_removed =
+            |shard| (logged.as_ref()).is_some_and(|logged| logged.record.is_removed(shard));
+        self.discard_histories(|history| {
+            history.source_epoch < next.get_epoch(history.source) && !is_removed(history.source)
+        });
+        if (self.imports.histories.values()).all(|history| history.is_complete) {
+            self.imports.open_import = None;
+        }
+    }
+
+    /// Returns whether a recovery in the logged record has ended the epoch of `page`.
+    pub(crate) fn is_page_outdated(&self, page: &ImportPage) -> bool {
+        (self.get_record()).is_some_and(|record| page.source_epoch < record.get_epoch(page.source))
     }
 
     /// Applies `page` if it is the next one, or the first under another recovery ID.
@@ -195,6 +232,9 @@ impl LedgerState {
         let (source, Some(expected)) = (page.source, self.get_import_cursor(page.source)) else {
             return;
         };
+        if self.is_page_outdated(&page) {
+            return;
+        }
         if page.cursor.position == ExportPosition::Start
             && (expected.position == ExportPosition::Start
                 || expected.recovery_id != page.cursor.recovery_id)
@@ -294,15 +334,20 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) {
         (entry.sequence, entry.bank_sequence) = (self.next_sequence, entry.bank_sequence + offset);
-        let Some(bank) = self.find_bank_mut(entry.record.header.submitter, entry.bank_sequence)
-        else {
+        let (id, base) = (entry.record.header.submitter, get_base(entry.bank_sequence));
+        let Some(bank) = self.find_bank_mut(id, entry.bank_sequence) else {
             return;
         };
         bank.entry_count = bank.entry_count.max(entry.bank_sequence);
         let undelivered = has_callback.then(|| entry.record.clone());
+        // A retry can have the key of a withdrawn entry, which must not be indexed again.
+        entry.is_redelivery |= self.is_withdrawn(&entry);
         self.emit_entry(entry, events);
         if let Some(record) = undelivered {
             self.append_terminal_entry(record, None, events);
+            let history = (self.imports.histories.get_mut(&base)).expect("it has the bank");
+            (history.callbacks.entry(id).or_default())
+                .push_value(self.banks[&id].entry_count, u32::MAX);
         }
     }
 
@@ -317,7 +362,10 @@ impl LedgerState {
         let history = ImportedHistory {
             origin,
             recovery_id,
+            source: origin,
+            source_epoch: (self.get_record()).map_or(0, |record| record.get_epoch(origin)),
             is_complete: true,
+            callbacks: BTreeMap::new(),
             banks: BTreeMap::new(),
         };
         (self.imports.histories).insert(self.imports.last_base, history);

@@ -46,6 +46,7 @@ impl LedgerState {
         if is_successor {
             self.record_slot_revision(next.record.slots.get_revision());
             self.activate_policies(&next.record);
+            self.discard_outdated_imports(&next.record);
             self.record = Some(next);
         }
     }

@@ -4,11 +4,18 @@ use std::sync::Arc;
 
 use bulwark_ledger::{
     command::Command,
-    state::{Event, TerminalEntry},
+    state::{Event, LoggedRecord, TerminalEntry},
     testing::{TestLog, build_terminal_entry},
 };
 use bulwark_messages::ledger_api::{ExportPosition, FeeSums};
-use bulwark_types::{ids::ShardId, time::Timestamp};
+use bulwark_types::{
+    ids::{Digest, ReplicaId, ShardId},
+    record::{Consent, LogPosition, Recovery, ShardCopy},
+    testing::{build_first_record, derive_tls_key, generate_topology, revise_record},
+    time::Timestamp,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::support::{BANK, GROUPS, Scenario};
 
@@ -20,8 +27,13 @@ struct Source(TestLog, Vec<Arc<TerminalEntry>>);
 
 impl Source {
     fn create() -> Self {
+        Self::create_after(&[])
+    }
+
+    /// Applies `commands` before the shard is pruned and sealed.
+    fn create_after(commands: &[Command]) -> Self {
         let mut log = TestLog::default();
-        let entries = Vec::from_iter((0..20).map(|number| {
+        let mut entries = Vec::from_iter((0..20).map(|number| {
             Arc::new(log.append_decided_job(1, build_terminal_entry(60 * number).record))
         }));
         let build_prune = |sequence| Command::Prune {
@@ -29,6 +41,11 @@ impl Source {
             first_bank_sequences: vec![(BANK, sequence)],
             limit: Timestamp(1),
         };
+        log.append_entry(1, commands);
+        entries.extend(log.events.drain(..).filter_map(|event| match event {
+            Event::Terminal(entry) => Some(entry),
+            _ => None,
+        }));
         log.append_entry(1, &[build_prune(6), Command::Seal, build_prune(21)]);
         Self(log, entries)
     }
@@ -42,7 +59,8 @@ impl Source {
             position => (position, &[][..]),
         };
         let entries = entries.iter().take(4).cloned().collect();
-        let page = state.build_export_page((SOURCE, HEIR), position, entries);
+        let epoch = u32::from(state.get_recovery_id() != 0);
+        let page = state.build_export_page((SOURCE, HEIR), epoch, position, entries);
         Some(Command::Import(page))
     }
 }
@@ -91,6 +109,94 @@ fn import_survives_repeated_pages_and_a_recovery_of_its_source() {
             (heir.state).sum_fee_blocks(BANK, sequences.clone(), &mut FeeSums::default());
         assert_eq!(unsummed, sequences);
     }
+}
+
+/// Returns the command that logs a record in which `SOURCE` has epoch 1.
+fn build_recovery_command() -> Command {
+    let first = build_first_record(&generate_topology(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).0);
+    let copy = ShardCopy {
+        cluster_id: first.cluster_id,
+        shard: SOURCE,
+        recovery_id: 0,
+        position: LogPosition::default(),
+        complete_before: Timestamp(0),
+        digest: Digest::default(),
+    };
+    let consents = [0, 1, 2].map(|replica| {
+        let key = derive_tls_key(ReplicaId {
+            shard: SOURCE,
+            replica,
+        });
+        Consent::sign(replica, 1, copy, &key).unwrap()
+    });
+    let recoveries = vec![Recovery {
+        revision: 2,
+        consents,
+    }];
+    Command::SetRecord(Arc::new(LoggedRecord {
+        record: revise_record(&first, |next| {
+            next.recoveries = [(SOURCE, recoveries.clone())].into()
+        }),
+        approved_revision: 0,
+        asked_banks: Default::default(),
+    }))
+}
+
+#[test]
+fn record_of_a_recovery_discards_the_former_epochs_pages_and_callbacks() {
+    // The import has fewer than 12 pages.
+    for page_count in 0..12 {
+        let redelivery = Command::Redeliver(build_terminal_entry(600).record);
+        let (mut source, mut heir) = (Source::create_after(&[redelivery]), TestLog::default());
+        let mut pages = Vec::new();
+        for _ in 0..page_count {
+            pages.extend(source.build_page(&heir));
+            heir.append_entry(1, &pages);
+        }
+        assert!(page_count < 11 || heir.state.count_callbacks() == 1);
+        heir.append_entry(1, &[build_recovery_command()]);
+        heir.append_entry(1, &pages);
+        assert_eq!(heir.state.list_import_statuses().count(), 0);
+        assert_eq!(heir.state.count_callbacks(), 0);
+
+        (source.0).append_entry(1, &[Command::StartEpoch { recovery_id: 9 }]);
+        source.0.append_entry(1, &[]);
+        while let Some(page) = source.build_page(&heir) {
+            heir.append_entry(1, &[page, build_recovery_command()]);
+        }
+        assert_eq!(heir.state.find_import(SOURCE).unwrap().1, 9);
+        assert_eq!(
+            heir.state.count_callbacks(),
+            source.0.state.count_callbacks()
+        );
+    }
+}
+
+#[test]
+fn withdrawn_entry_does_not_take_its_key_back_from_a_retry() {
+    let source = Source::create_after(&[
+        Command::DiscardCallbacks {
+            bank: BANK,
+            end_sequence: 21,
+        },
+        Command::ExpireEntries {
+            bank: BANK,
+            sequences: vec![8],
+        },
+    ]);
+    let (mut heir, mut indexed_sequences) = (TestLog::default(), Vec::new());
+    while let Some(page) = source.build_page(&heir) {
+        heir.append_entry(1, &[page]);
+        indexed_sequences.extend(heir.events.drain(..).filter_map(|event| match event {
+            Event::Terminal(entry) if !entry.is_redelivery => Some(entry.bank_sequence),
+            _ => None,
+        }));
+    }
+    let (base, _) = heir.state.find_import(SOURCE).unwrap();
+    let expected = (6..21)
+        .filter(|&number| number != 8)
+        .map(|number| base + number);
+    assert_eq!(indexed_sequences, Vec::from_iter(expected));
 }
 
 #[test]
