@@ -13,12 +13,14 @@ The processes shared four busy cores, so lateness was not judged.
 | 800 statements of random periods that end on or next to a decision, across restores and removals | Equal to the export's sums | All equal. No bank had a full block of 2,048 entries. |
 | Four scoped tokens and a wrong one on 25 routes, a revocation, four invalid entries | The manual's table, and no token in the log | All right. An invalid entry leaves the former tokens in force and the agent ready; only the log says so. |
 | A shard is recovered from an old backup, and then retired and removed | Lost jobs stay lost, and totals do not change | Right |
+| With the first finding's fix: two removals under faults and a retention of 4 s | The recorder's checker | 441 jobs, no violation |
+| With that fix: 8,920 checks of one bank, 62 backups, a removal, and a restore of the heir from its archive | As above. The statements now span full blocks. | All right. Six jobs from the announced time on were lost. |
 
 ## Findings
 
 **A recovery between the import and the removal charged 45 keys twice.** The retired shard was restored from an old backup after its heir had imported it. 45 jobs read 404 and one 410, and the banks' retries got new jobs.
 `remove-shard` then brought back all 46 from the abandoned epoch, with their fees, and `recovery_id` vanished from the accounts. The heir restarted only an *unfinished* import after a recovery.
-With a fix that ties each import to its source's epoch, the same steps left all 53 lost jobs absent, and the totals and `recovery_id` unchanged.
+With the fix 77eba07b, which ties each import to its source's epoch, the same steps left all 53 lost jobs absent, and the totals and `recovery_id` unchanged.
 
 **A retirement kept the holds of checks that were never saved.** Twelve checks with holds waited for paused banks, and their agent was killed. After `retire-shard` and a restart, five holds stayed `pending` with no job.
 Without the retirement none did. They decline other checks until they expire or are deleted. The agent treated a retired shard as one that may have forgotten jobs.
