@@ -29,6 +29,10 @@ The runs before had the busier host, and the 16 s include its 429s. Probes and r
 `bank_cut_from_banks`, `slow_fsync` and `group_lost`. All but `leader_cut_from_workers` had 429s before the fault. Without any fault, the first and the last build then lost 137 and 133 of 560 side by side.
 Three cells of the fault matrix failed in that period too: `leader.inbound`, `leader.cut-link.agent` and `leader.cut-link.coordinator`.
 
+**Afterwards,** at a load average of 39 to 57, the last build passed those three cells with every check on time. `bank_cut_from_banks`, `leader_cut_from_workers` and `site_lost` lost no check, and nor did
+`group_lost` at 89/s, 90% of the capacity that the script measured on four cores. `connections_dropped` lost 42 within 2.9 s, nearly all by 429, and no job expired. **Why that run was slower than the first is not known:**
+the script deletes the logs of a run that meets its target.
+
 ## Causes
 
 | Symptom | Cause | Change |
