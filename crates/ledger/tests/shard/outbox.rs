@@ -79,8 +79,10 @@ async fn check_retention_of_undelivered_callback(is_redelivery: bool) {
     let ids = client.list_callback_ids(BANK).await;
     wait_until(async || {
         client.send_report(Vec::new()).await;
-        let job = client.build_bank_job(OTHER_BANK, 1, 1000).await;
-        (client.submit_as_bank(OTHER_BANK, job)).await;
+        if let BankResponse::NotFound = client.get_job(OTHER_BANK, 1, 0).await {
+            let job = client.build_bank_job(OTHER_BANK, 1, 1000).await;
+            client.submit_as_bank(OTHER_BANK, job).await;
+        }
         let other_ids = client.list_callback_ids(OTHER_BANK).await;
         client.acknowledge_callbacks(OTHER_BANK, &other_ids).await;
         other_ids.first().copied()
