@@ -3,6 +3,7 @@
 
 mod background;
 mod below_capacity;
+mod changing_loads;
 mod decisions;
 mod known_misses;
 mod model;

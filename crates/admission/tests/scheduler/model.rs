@@ -67,6 +67,8 @@ pub enum Fault {
     Stall(u64),
     /// The first group finishes nothing for this many milliseconds.
     PausedGroup(u64),
+    /// No group finishes anything for this many milliseconds.
+    PausedWorkers(u64),
     /// The round trip becomes this many milliseconds.
     RoundTrip(u64),
     /// Each replica's fsync takes this many milliseconds.
@@ -318,6 +320,10 @@ impl Model<'_> {
             _ => (1.0, 1.0),
         };
         let (now_ms, fault, mut finished_batches) = (self.now_ms, self.get_fault(), Vec::new());
+        if matches!(fault, Some((start_ms, Fault::PausedWorkers(duration_ms))) if now_ms < start_ms + duration_ms)
+        {
+            return;
+        }
         let is_first_stopped = match fault {
             Some((start_ms, Fault::PausedGroup(duration_ms))) => now_ms < start_ms + duration_ms,
             Some((start_ms, Fault::LostGroup(delay_ms))) => {
