@@ -21,7 +21,7 @@ it missed about 85 requirements. In the simulator it left stock unused (55 of 61
 
 ## The present design
 
-It misses 17, and `known_misses.rs` bounds each. Most steps changed several things, so the table names what each change fixed in the runs that showed it.
+`known_misses.rs` bounds each requirement that it misses. Most steps changed several things, so the table names what each change fixed in the runs that showed it.
 
 | Change | Why | Effect |
 |---|---|---|
@@ -35,9 +35,11 @@ It misses 17, and `known_misses.rs` bounds each. Most steps changed several thin
 | The target grows while the groups generate | In the simulator a lease takes 400 to 650 ms however few rows are in flight | The stock is used up, where 20 to 58 jobs of it lay unused |
 | Suspended rows prove no throughput under overload | A full link makes banks silent. Their rows raised the window from 45 to 488, and the delay to 1.9 s. | Simulator |
 | A row that resumes cancels a suspension | It counted twice, so twice the capacity looked steady | Simulator |
-| A silence of up to three times the banks' median latency suspends no row and relays no call | On a full link the relayed calls and the released window added to the queue | With the next row: real processes on 5 Mbit/s links |
-| Under a rising load a row keeps twice the longest recent commit in reserve | The certification and the callback cross the same full link. 2% were late. | |
+| A silence of up to three times the banks' median latency suspends no row and relays no call | On a full link the relayed calls and the released window added to the queue | Not measured alone |
+| Under a rising load a row keeps twice the longest recent commit in reserve | The certification and the callback cross the same full link. 2% were late. | Too little: 12 runs on 5 Mbit/s links and a busy host had 0 to 13% late or expired |
 | An idle shard takes a row whatever the last delay was | That delay became the base delay, and the shard refused everything for 3 s | Simulator |
+| While commits have a queue, batches, windows and late starts are limited | A batch's 20 calls took the link from the log for up to a second. The leader looked slow and handed over in nearly every run. | Real processes on 5 Mbit/s links, three runs each: 1 to 18% late or expired before, 0 to 5% with small batches and no allowance for generation, none with a shorter target and a longer reserve too |
+| A commit or lease of over 1.7 s is a stall | Its sample refused the rows that would have replaced it | At 500/s, refusals end within 1 s of a stall's end, from 4.2 to 4.7 s. At 20/s they still take up to 2.5 s, from 7. |
 
 Every replica measures the groups' rates, so a new leader starts warm. An agent's frame costs about 500 us and a row 13 us, so under overload a batch waits until a group has room for 64 rows,
 or for most of its window or stock.
@@ -52,6 +54,7 @@ or for most of its window or stock.
 | 100 ms between partial batches while triples are short | A second of production waited in the groups' stocks, was counted as supply, and never came |
 | Exempting every bank that offers less than the largest one gets | At an onset that is nearly every bank, and all overload runs had late 429s |
 | Reviewing every queued row until the capacity is known | Quadratic with 60 s timeouts. Only each bank's last row is reviewed again. |
+| The shorter target under every rising load with a commit queue | The leader's link at 75 to 90% of its capacity lost 1.5 to 2.4% in a fault |
 | A search over 14 constants | Ten evaluations moved a weighted count of misses from 40 to 35. The structural changes above gained more. |
 
 ## Not solved

@@ -26,6 +26,16 @@ pub const GENERATION_STOCK_FRACTION: f64 = 0.2;
 /// A delay above this multiple of the base delay plus [`MIN_QUEUE_MS`] shows a queue.
 pub const QUEUE_DELAY_FACTOR: f64 = 1.6;
 pub const MIN_QUEUE_MS: f64 = 150.0;
+/// A commit above [`MARGIN_FACTOR`] times the shortest one plus this time shows a queue on the leader's link or disk.
+pub const MIN_COMMIT_QUEUE_MS: f64 = 30.0;
+/// What the shortest commit is assumed to grow by in each millisecond, so that a lasting change is no queue.
+pub const BASE_COMMIT_DRIFT: f64 = 0.002;
+/// What a window allows beyond the base delay while commits have a queue. A longer queue causes elections.
+pub const CONGESTED_QUEUE_MS: f64 = 400.0;
+/// Meanwhile, a batch has the rows that finish in this time. Its calls take the link from the log and the callbacks.
+pub const CONGESTED_BATCH_MS: f64 = 250.0;
+/// Meanwhile, a row keeps this further time for its callback.
+pub const CONGESTED_DELIVERY_MS: f64 = 300.0;
 /// The most that a window allows, apart from the wait for slow disks.
 pub const MAX_TARGET_MS: f64 = 1700.0;
 /// A longer delay is never taken for the base delay.

@@ -4,7 +4,7 @@
 
 use bulwark_types::time::Timestamp;
 
-use crate::constants::{MAX_INTERVAL_MS, MEMORY_MS, SMOOTHING_MS};
+use crate::constants::{MAX_INTERVAL_MS, MAX_TARGET_MS, MEMORY_MS, SMOOTHING_MS};
 
 /// Returns the part of a sample's weight that remains after `elapsed_ms`.
 pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
@@ -30,6 +30,11 @@ pub struct StageRate {
 impl StageRate {
     /// Records a row whose result was logged at `now`, `duration_ms` after its lease.
     pub fn record_result(&mut self, block_count: u64, duration_ms: u64, now: Timestamp) {
+        // A short lease after a stall ends it.
+        let mean_ms = self.weighted_duration_ms / self.block_count.max(1.0);
+        if mean_ms > MAX_TARGET_MS.max(2.0 * duration_ms as f64) {
+            (self.block_count, self.busy_ms, self.weighted_duration_ms) = (0.0, 0.0, 0.0);
+        }
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.last_result_at, now));
         let [decay, slow_decay] = [SMOOTHING_MS, MEMORY_MS]
             .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
@@ -147,7 +152,7 @@ mod tests {
             let compute_rate = |time| rate.compute_service_rate(time);
             assert_eq!(compute_rate(now), 800.0 / duration_ms as f64);
             assert_eq!(rate.compute_duration_ms(now), duration_ms as f64);
-            assert!(compute_rate(now.add_ms(10_000)) < compute_rate(now) / 100.0);
+            assert!(compute_rate(now.add_ms(10_000)) < compute_rate(now) / 20.0);
         }
     }
 

@@ -9,8 +9,9 @@ use bulwark_types::{batch::MAX_ROW_COUNT, ids::GroupId, time::Timestamp};
 use crate::{
     constants::{
         BACKGROUND_DELAY_FACTOR, BACKGROUND_QUEUE_MS, BACKGROUND_STOCK_FRACTION, BASE_DELAY_FACTOR,
-        FSYNC_COUNT, GENERATION_MS, GENERATION_STOCK_FRACTION, INITIAL_GROUP_ROW_COUNT,
-        MARGIN_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,
+        CONGESTED_BATCH_MS, CONGESTED_DELIVERY_MS, CONGESTED_QUEUE_MS, FSYNC_COUNT, GENERATION_MS,
+        GENERATION_STOCK_FRACTION, INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_BASE_DELAY_MS,
+        MAX_TARGET_MS, QUEUE_MS, STALL_MS,
     },
     estimates::StageRate,
     pipeline::{Pipeline, compute_target_ms},
@@ -67,6 +68,8 @@ pub struct Delays {
     pub commit_ms: f64,
     /// The longest instead.
     pub peak_commit_ms: f64,
+    /// Whether commits wait in a queue.
+    pub has_commit_queue: bool,
 }
 
 /// A limit on the rows in flight.
@@ -142,6 +145,8 @@ pub struct ShardLoad {
     pub delays: Delays,
     /// The blocks per millisecond that the groups have finished in the last seconds.
     pub lasting_throughput: f64,
+    /// A batch takes no further row once it has more blocks.
+    pub max_batch_block_count: f64,
     base_ms: f64,
     /// The time that even the fastest recent rows took beyond the base delay.
     pub queue_ms: f64,
@@ -185,15 +190,24 @@ impl ShardLoad {
             }
             _ => 0.0,
         };
-        let target_ms = (compute_target_ms(base_ms) + extra_ms + pipeline.generation_ms)
+        let mut target_ms = (compute_target_ms(base_ms) + extra_ms + pipeline.generation_ms)
             .min(MAX_TARGET_MS + disk_ms);
         // On a full link, the certification and the callback each wait as long as a commit.
-        let delivery_ms = match state {
+        let mut delivery_ms = match state {
             LoadState::Steady => 0.0,
             _ => 2.0 * (delays.peak_commit_ms - delays.commit_ms).max(0.0),
         };
+        let is_congested = delays.has_commit_queue && state != LoadState::Steady;
+        if is_congested && (state == LoadState::Overloaded || delay_ms > MAX_BASE_DELAY_MS) {
+            target_ms = target_ms.min(base_ms + CONGESTED_QUEUE_MS);
+            delivery_ms += CONGESTED_DELIVERY_MS;
+        }
         let build_group = |&supply: &GroupSupply| {
-            let duration_ms = supply.rate.compute_duration_ms(now);
+            let mut duration_ms = supply.rate.compute_duration_ms(now);
+            // No window causes such a duration. Only a new lease shows whether the stall has ended.
+            if supply.leased_row_count == 0 && duration_ms > MAX_TARGET_MS {
+                duration_ms = base_ms;
+            }
             let safe_ms =
                 add_margin(duration_ms, base_ms) + MARGIN_FACTOR * delays.commit_ms + delivery_ms;
             GroupLoad {
@@ -238,6 +252,12 @@ impl ShardLoad {
             state,
             delays,
             lasting_throughput,
+            max_batch_block_count: match is_congested {
+                true => {
+                    CONGESTED_BATCH_MS * pipeline.measure_throughput(now).max(lasting_throughput)
+                }
+                false => f64::INFINITY,
+            },
             base_ms,
             queue_ms: (pipeline.get_recent_delay_ms(now) - base_ms).max(0.0),
             required_ms: add_margin(delay_ms, base_ms) + delays.commit_ms + delivery_ms,

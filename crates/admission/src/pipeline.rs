@@ -131,7 +131,9 @@ impl Pipeline {
             Some(base_delay) => base_delay,
             // The first rows of a burst wait behind each other, but the first collection does not.
             None if is_first => (
-                delay_ms.min(ROUND_TRIP_COUNT * collection_ms.max(1) as f64),
+                delay_ms
+                    .min(ROUND_TRIP_COUNT * collection_ms.max(1) as f64)
+                    .min(MAX_BASE_DELAY_MS),
                 now,
             ),
             None => (

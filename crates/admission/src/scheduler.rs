@@ -10,10 +10,10 @@ use bulwark_types::{ids::GroupId, time::Timestamp};
 use crate::{
     background::BackgroundQueue,
     constants::{
-        BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION, INTERVAL_MS_PER_BANK,
-        MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS, MEMORY_MS,
-        MIN_BACKGROUND_BATCH_ROW_COUNT, OUTAGE_MS, ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR,
-        SUPPLY_SMOOTHING_MS,
+        BASE_COMMIT_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
+        INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS,
+        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_COMMIT_QUEUE_MS, OUTAGE_MS,
+        ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, SUPPLY_SMOOTHING_MS,
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
@@ -108,6 +108,8 @@ pub struct Scheduler<K> {
     commit_delay: RecentMinimum,
     /// The longest recent commit, with exponential decay.
     peak_commit_ms: f64,
+    /// The shortest commit, with a slow increase.
+    base_commit_ms: f64,
     /// The last batch of each group.
     last_batches: BTreeMap<GroupId, Batch>,
     /// The interval that the banks of the last batch need.
@@ -135,6 +137,7 @@ impl<K> Default for Scheduler<K> {
             collection_delay: RecentMinimum::default(),
             commit_delay: RecentMinimum::default(),
             peak_commit_ms: 0.0,
+            base_commit_ms: f64::INFINITY,
             last_batches: BTreeMap::new(),
             base_interval_ms: 0.0,
             paced_until: Timestamp::default(),
@@ -205,7 +208,12 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Records that a lease has committed, `duration_ms` after its proposal.
     pub fn record_commit(&mut self, duration_ms: u64, now: Timestamp) {
         self.advance_time(now);
+        // That was a stall. Its sample would refuse the very rows whose commits could correct it.
+        if duration_ms as f64 > MAX_TARGET_MS {
+            return;
+        }
         self.commit_delay.add_sample(duration_ms, now);
+        self.base_commit_ms = self.base_commit_ms.min(duration_ms as f64);
         self.peak_commit_ms = self.peak_commit_ms.max(duration_ms as f64);
     }
 
@@ -244,6 +252,8 @@ impl<K: Copy + Ord> Scheduler<K> {
             collection_ms: self.collection_delay.get_delay_ms(now),
             commit_ms: self.commit_delay.get_delay_ms(now),
             peak_commit_ms: self.peak_commit_ms,
+            has_commit_queue: self.peak_commit_ms
+                > MARGIN_FACTOR * self.base_commit_ms + MIN_COMMIT_QUEUE_MS,
         };
         let mut load = ShardLoad::new(groups, &self.pipeline, self.classify_load(), delays, now);
         self.lease_ready_rows(&mut load);
@@ -369,6 +379,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         if elapsed_ms > 0 {
             self.rows.queue.advance_time(now);
             self.peak_commit_ms *= compute_decay(elapsed_ms, SUPPLY_SMOOTHING_MS);
+            self.base_commit_ms += BASE_COMMIT_DRIFT * elapsed_ms as f64;
             self.suspended_block_count *= compute_decay(elapsed_ms, SMOOTHING_MS);
             (self.forecaster).advance_time(elapsed_ms, self.pipeline.measure_throughput(now));
         }
@@ -613,9 +624,12 @@ impl<K: Copy + Ord> Scheduler<K> {
             load.groups[index].supply.group,
             load.compute_required_ms(index),
         );
+        let mut block_count = 0;
         let try_add = |demand: &RowDemand| {
-            let fits = load.can_take_rows(index, 1, demand.block_count);
+            let fits = block_count as f64 <= load.max_batch_block_count
+                && load.can_take_rows(index, 1, demand.block_count);
             if fits {
+                block_count += demand.block_count;
                 load.add_rows(index, 1, demand.block_count);
             }
             fits
@@ -627,7 +641,6 @@ impl<K: Copy + Ord> Scheduler<K> {
         if load.state == LoadState::Overloaded
             || (load.state == LoadState::Rising && self.forecaster.is_saturated())
         {
-            let block_count: u64 = rows.iter().map(|row| row.demand.block_count).sum();
             let throughput = (self.pipeline.measure_throughput(now)).max(load.lasting_throughput);
             let duration_ms = block_count as f64 / (MARGIN_FACTOR * throughput);
             self.paced_until = now.add_ms(duration_ms.min(MAX_PACING_MS) as u64);

@@ -142,3 +142,28 @@ fn slight_overload_from_a_cold_start_keeps_goodput_and_deadlines() {
         }
     }
 }
+
+#[test]
+fn refusals_end_within_a_second_of_the_end_of_a_stall() {
+    let mut requirements = Requirements::default();
+    for (duration_ms, rate) in [3000, 5000, 10_000]
+        .into_iter()
+        .flat_map(|ms| [(ms, 20.0), (ms, PEAK_RATE)])
+    {
+        for fault in [Fault::Stall(duration_ms), Fault::PausedWorkers(duration_ms)] {
+            let jobs = run_scenario(&Scenario {
+                loads: vec![build_load(rate, 3000)],
+                fault: Some((5000, fault)),
+                ..build_peak_scenario(5)
+            });
+            let lost_jobs = jobs.iter().filter(|job| job.outcome != Outcome::OnTime);
+            let last_ms = lost_jobs.map(|job| job.arrival_ms).max().unwrap_or(0);
+            let name = format!("{fault:?}, {rate}/s: ms from its end to the last lost job");
+            requirements.require_at_most(
+                name,
+                last_ms as f64 - (5000 + duration_ms) as f64,
+                1000.0,
+            );
+        }
+    }
+}
