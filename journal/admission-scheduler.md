@@ -38,7 +38,10 @@ it missed about 85 requirements. In the simulator it left stock unused (55 of 61
 | A silence of up to three times the banks' median latency suspends no row and relays no call | On a full link the relayed calls and the released window added to the queue | Not measured alone |
 | Under a rising load a row keeps twice the longest recent commit in reserve | The certification and the callback cross the same full link. 2% were late. | Too little: 12 runs on 5 Mbit/s links and a busy host had 0 to 13% late or expired |
 | An idle shard takes a row whatever the last delay was | That delay became the base delay, and the shard refused everything for 3 s | Simulator |
-| While commits have a queue, batches, windows and late starts are limited | A batch's 20 calls took the link from the log for up to a second. The leader looked slow and handed over in nearly every run. | Real processes on 5 Mbit/s links, three runs each: 1 to 18% late or expired before, 0 to 5% with small batches and no allowance for generation, none with a shorter target and a longer reserve too |
+| While commits have a queue, batches, windows and late starts are limited | A batch's 20 calls took the link from the log for up to a second. The leader looked slow and handed over in nearly every run. | Real processes on 5 Mbit/s links, three runs each: 1 to 18% late or expired before, 0 to 5% with small batches and no allowance for generation, none with a shorter target and a longer reserve too. Four later runs of the test had 0, 0.5, 2 and 4%, so it is not solved. |
+| So does a queue of collections, under overload | In the simulator, commits bypass that queue. The delay reached 1.8 s, and no row had enough time left. | The small bank on full ledger links loses no check, from 6 |
+| A small bank may queue 24 rows instead of 12 | 20 rows/s waited 0.7 s for a window | The same on faster links |
+| Half the allowance for generation is no queue | At 70 ms, a cold shard took slow leases for saturation | The simulator's distant network refuses nothing |
 | A commit or lease of over 1.7 s is a stall | Its sample refused the rows that would have replaced it | At 500/s, refusals end within 1 s of a stall's end, from 4.2 to 4.7 s. At 20/s they still take up to 2.5 s, from 7. |
 
 Every replica measures the groups' rates, so a new leader starts warm. An agent's frame costs about 500 us and a row 13 us, so under overload a batch waits until a group has room for 64 rows,

@@ -26,11 +26,13 @@ pub const GENERATION_STOCK_FRACTION: f64 = 0.2;
 /// A delay above this multiple of the base delay plus [`MIN_QUEUE_MS`] shows a queue.
 pub const QUEUE_DELAY_FACTOR: f64 = 1.6;
 pub const MIN_QUEUE_MS: f64 = 150.0;
+/// The fraction of the allowance for generation that is no queue either.
+pub const GENERATION_QUEUE_FRACTION: f64 = 0.5;
 /// A commit above [`MARGIN_FACTOR`] times the shortest one plus this time shows a queue on the leader's link or disk.
 pub const MIN_COMMIT_QUEUE_MS: f64 = 30.0;
-/// What the shortest commit is assumed to grow by in each millisecond, so that a lasting change is no queue.
-pub const BASE_COMMIT_DRIFT: f64 = 0.002;
-/// What a window allows beyond the base delay while commits have a queue. A longer queue causes elections.
+/// What the shortest commit or collection is assumed to grow by in each millisecond, so that a lasting change is no queue.
+pub const BASE_DELAY_DRIFT: f64 = 0.002;
+/// What a window allows beyond the base delay while commits or collections have a queue. A longer queue causes elections.
 pub const CONGESTED_QUEUE_MS: f64 = 400.0;
 /// Meanwhile, a batch has the rows that finish in this time. Its calls take the link from the log and the callbacks.
 pub const CONGESTED_BATCH_MS: f64 = 250.0;
@@ -93,7 +95,7 @@ pub const MIN_SHARE_MS: u64 = 12_000;
 /// The first rows of a bank that has had no refusal lately are not refused by prediction.
 pub const MIN_BANK_QUEUE_LENGTH: f64 = 4.0;
 /// The same for a bank within its share, whose arrivals are random.
-pub const SMALL_BANK_QUEUE_LENGTH: usize = 12;
+pub const SMALL_BANK_QUEUE_LENGTH: usize = 24;
 /// A bank is within its share if it offers less than this multiple of an equal share of what is served.
 pub const SMALL_BANK_SHARES: f64 = 1.2;
 /// Below this multiple, it also goes before other banks' overdue rows.

@@ -70,6 +70,8 @@ pub struct Delays {
     pub peak_commit_ms: f64,
     /// Whether commits wait in a queue.
     pub has_commit_queue: bool,
+    /// Whether even the shortest collections do. The log has its own connections, so commits can bypass that queue.
+    pub has_collection_queue: bool,
 }
 
 /// A limit on the rows in flight.
@@ -197,7 +199,11 @@ impl ShardLoad {
             LoadState::Steady => 0.0,
             _ => 2.0 * (delays.peak_commit_ms - delays.commit_ms).max(0.0),
         };
-        let is_congested = delays.has_commit_queue && state != LoadState::Steady;
+        let is_congested = match state {
+            LoadState::Steady => false,
+            LoadState::Rising => delays.has_commit_queue,
+            LoadState::Overloaded => delays.has_commit_queue || delays.has_collection_queue,
+        };
         if is_congested && (state == LoadState::Overloaded || delay_ms > MAX_BASE_DELAY_MS) {
             target_ms = target_ms.min(base_ms + CONGESTED_QUEUE_MS);
             delivery_ms += CONGESTED_DELIVERY_MS;

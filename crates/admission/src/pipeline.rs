@@ -9,8 +9,8 @@ use bulwark_types::time::Timestamp;
 
 use crate::{
     constants::{
-        BASE_DELAY_FACTOR, MAX_BASE_DELAY_MS, MAX_TARGET_MS, MEMORY_MS, MIN_QUEUE_MS, PROOF_MS,
-        QUEUE_DELAY_FACTOR, QUEUE_MS, ROUND_TRIP_COUNT, SMOOTHING_MS,
+        BASE_DELAY_FACTOR, GENERATION_QUEUE_FRACTION, MAX_BASE_DELAY_MS, MAX_TARGET_MS, MEMORY_MS,
+        MIN_QUEUE_MS, PROOF_MS, QUEUE_DELAY_FACTOR, QUEUE_MS, ROUND_TRIP_COUNT, SMOOTHING_MS,
     },
     estimates::{RecentMinimum, compute_decay},
 };
@@ -168,7 +168,10 @@ impl Pipeline {
     /// Returns whether the delay is so far above the base delay that some resource is saturated.
     pub fn has_queue(&self, now: Timestamp) -> bool {
         self.get_base_delay(now).is_some_and(|(base_ms, _)| {
-            self.measure_delay_ms(now) >= QUEUE_DELAY_FACTOR * base_ms + MIN_QUEUE_MS
+            self.measure_delay_ms(now)
+                >= QUEUE_DELAY_FACTOR * base_ms
+                    + MIN_QUEUE_MS
+                    + GENERATION_QUEUE_FRACTION * self.generation_ms
         })
     }
 

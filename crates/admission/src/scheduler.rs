@@ -10,10 +10,11 @@ use bulwark_types::{ids::GroupId, time::Timestamp};
 use crate::{
     background::BackgroundQueue,
     constants::{
-        BASE_COMMIT_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
+        BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
         INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS,
-        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_COMMIT_QUEUE_MS, OUTAGE_MS,
-        ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, SUPPLY_SMOOTHING_MS,
+        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_COMMIT_QUEUE_MS,
+        MIN_QUEUE_MS, OUTAGE_MS, ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR,
+        SUPPLY_SMOOTHING_MS,
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
@@ -110,6 +111,8 @@ pub struct Scheduler<K> {
     peak_commit_ms: f64,
     /// The shortest commit, with a slow increase.
     base_commit_ms: f64,
+    /// The same for collections.
+    base_collection_ms: f64,
     /// The last batch of each group.
     last_batches: BTreeMap<GroupId, Batch>,
     /// The interval that the banks of the last batch need.
@@ -138,6 +141,7 @@ impl<K> Default for Scheduler<K> {
             commit_delay: RecentMinimum::default(),
             peak_commit_ms: 0.0,
             base_commit_ms: f64::INFINITY,
+            base_collection_ms: f64::INFINITY,
             last_batches: BTreeMap::new(),
             base_interval_ms: 0.0,
             paced_until: Timestamp::default(),
@@ -196,6 +200,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         let duration_ms = now.get_ms_since(batch.formed_at);
         self.pipeline.record_collection(duration_ms);
         self.collection_delay.add_sample(duration_ms, now);
+        self.base_collection_ms = self.base_collection_ms.min(duration_ms as f64);
         self.rows.insert_row(key, demand, stage);
     }
 
@@ -252,6 +257,8 @@ impl<K: Copy + Ord> Scheduler<K> {
             collection_ms: self.collection_delay.get_delay_ms(now),
             commit_ms: self.commit_delay.get_delay_ms(now),
             peak_commit_ms: self.peak_commit_ms,
+            has_collection_queue: self.collection_delay.get_delay_ms(now)
+                > MARGIN_FACTOR * self.base_collection_ms + MIN_QUEUE_MS,
             has_commit_queue: self.peak_commit_ms
                 > MARGIN_FACTOR * self.base_commit_ms + MIN_COMMIT_QUEUE_MS,
         };
@@ -379,7 +386,8 @@ impl<K: Copy + Ord> Scheduler<K> {
         if elapsed_ms > 0 {
             self.rows.queue.advance_time(now);
             self.peak_commit_ms *= compute_decay(elapsed_ms, SUPPLY_SMOOTHING_MS);
-            self.base_commit_ms += BASE_COMMIT_DRIFT * elapsed_ms as f64;
+            self.base_collection_ms += BASE_DELAY_DRIFT * elapsed_ms as f64;
+            self.base_commit_ms += BASE_DELAY_DRIFT * elapsed_ms as f64;
             self.suspended_block_count *= compute_decay(elapsed_ms, SMOOTHING_MS);
             (self.forecaster).advance_time(elapsed_ms, self.pipeline.measure_throughput(now));
         }
