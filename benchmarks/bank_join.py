@@ -75,7 +75,7 @@ def find_free_addresses(count: int) -> list[str]:
 
 
 def add_bank(options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
-    """Follows "Add a bank" of docs/operations.md."""
+    """Follows "Add a bank" of docs/operators/operations.md."""
 
     def run_command(*arguments: str) -> None:
         subprocess.run([options.binary, *arguments], cwd=directory, check=True, capture_output=True)

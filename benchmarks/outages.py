@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures what each kind of fault costs the offered checks, on real processes under load.
 
-Needs root and nftables. Exits with 1 after a violation or a missed target. See docs/outages.md.
+Needs root and nftables. Exits with 1 after a violation or a missed target.
+See docs/operators/outages.md.
 """
 
 import argparse

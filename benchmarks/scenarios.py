@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs fault and overload scenarios with `bulwark bench`, and checks their targets.
 
-Exits with 1 if a run violates a promise or misses a target. See docs/benchmarking.md.
+Exits with 1 if a run violates a promise or misses a target. See docs/reference/benchmarking.md.
 """
 
 import argparse

@@ -59,7 +59,7 @@ late. An agent with a saturated CPU answers heartbeats late too, but must be rel
 
 ## Against 1cbca2c
 
-Four cores of a busy host, one run each, with the loads of [the manual](../docs/admission.md#measurements).
+Four cores of a busy host, one run each, with the loads of [the manual](../docs/internals/admission.md#measurements).
 
 | Bottleneck | 1cbca2c | Credits |
 |---|---|---|

@@ -110,7 +110,7 @@ Its seed gave 119 in the fourth round.
 
 ## Not solved
 
-- **The goodput through a starved agent.** A submitter's timeout returns the credit while the request still waits in that agent, so the first overshoot repeats. With the wait of 350 ms, four runs had 98.4 to 99.2% of the admitted jobs on time, and three had expiries; two earlier runs had 99.3 and 99.5% and none. The two versions were not run alternately. See [the manual](../docs/admission.md#measurements).
+- **The goodput through a starved agent.** A submitter's timeout returns the credit while the request still waits in that agent, so the first overshoot repeats. With the wait of 350 ms, four runs had 98.4 to 99.2% of the admitted jobs on time, and three had expiries; two earlier runs had 99.3 and 99.5% and none. The two versions were not run alternately. See [the manual](../docs/internals/admission.md#measurements).
 - **A cold shard at 7 jobs/s per group or less, on a slow network.** Four times that load fills 2 s before the first results differ from those of the peak at 900 ms.
   In the simulator's link scenario the small bank lost one job to its cut-off in one of three seeds, so that test exempts such jobs in the first 6 s.
 - **A sudden loss of two thirds of the capacity** expires 1 to 2% of a 30 s run (before: 3%), while the peak throughput decays.

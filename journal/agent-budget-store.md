@@ -22,7 +22,7 @@ zeroes, cuts and flips every file of a store, and changes each record's sequence
 tests build fjall without those, as a release does.
 
 A damaged store refuses until the operator deletes it. Counting every budget as exhausted would need no operator, but would fail every check for six days.
-Rebuilding from the audit log would be better than both. It was [built later](bug-budget-store-deletion-restores-budgets.md).
+Rebuilding from the audit log would be better than both. It was [built later](bugs/budget-store-deletion-restores-budgets.md).
 
 ## Time
 

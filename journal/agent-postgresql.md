@@ -96,9 +96,9 @@ one more guess, so `lag_query` lets the bank declare its own. It is tested with 
 
 ## Evidence for the borrower's own rows
 
-At b509b2b the probes had [another snapshot](bug-delete-after-probes.md) than the borrower, and a short `lock_timeout` only narrowed
-[the race with `TRUNCATE`](bug-truncate-reload-approves.md). Those entries, and the ones on [failover](bug-former-primary-preferred.md) and
-[whose fault a timeout is](bug-slow-source-fails-valid-jobs.md), replace the decisions above.
+At b509b2b the probes had [another snapshot](bugs/delete-after-probes.md) than the borrower, and a short `lock_timeout` only narrowed
+[the race with `TRUNCATE`](bugs/truncate-reload-approves.md). Those entries, and the ones on [failover](bugs/former-primary-preferred.md) and
+[whose fault a timeout is](bugs/slow-source-fails-valid-jobs.md), replace the decisions above.
 
 With `BULWARK_POSTGRESQL_VERDICT_COUNT=10000`, `test_reloads_a_restart_and_a_failover_behind_pgbouncer` checked a debtor from eight clients during reloads by
 `DELETE`, `TRUNCATE` and renaming, a restart and a failover: 10,144 checks were declined, 26 refused and none approved (a development build on four cores).

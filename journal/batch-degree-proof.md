@@ -22,7 +22,7 @@ same finding as for a wrong MAC, which a bank could always cause. So the workers
 **Cost,** only with records: 46 bytes, and the bank expands three members' shares. With the records themselves, a position takes 11.3 µs instead of 5.5 alone, and 4.6 instead of 1.6 at 24 rows.
 A member takes 423 µs for a lone check of 60 banks instead of 349, and 196 instead of 152 at 24 rows ([method](batch-sealing.md#method)). I did not build the round, so it has no figures.
 
-**The verdict mask** is now a fifth value of an application's degree proof, at no cost in bytes. So batches do not have [LEAK25](bug-verdict-mask-unproven.md).
+**The verdict mask** is now a fifth value of an application's degree proof, at no cost in bytes. So batches do not have [LEAK25](bugs/verdict-mask-unproven.md).
 
 The argument is model-written, and the two reviews of the batch protocol preceded it. Its tests deal each member each wrong seed, run all ten plans with one to three deceived members,
 and include the proof in the rank test of a pair's view.

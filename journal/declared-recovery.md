@@ -8,7 +8,7 @@ Five expected failures were left: two processes with one key before the first sn
 
 ## Decision
 
-One procedure, in `docs/recovery.md`. The copy is named before anything starts, so nothing is left to infer. `consensus` only compares an identity, and has one more rule for a floor.
+One procedure, in `docs/operators/recovery.md`. The copy is named before anything starts, so nothing is left to infer. `consensus` only compares an identity, and has one more rule for a floor.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -17,7 +17,7 @@ One procedure, in `docs/recovery.md`. The copy is named before anything starts, 
 | Are terms ordered across epochs? | No. A leader hint has the epoch. | A jump of the term: it needs a bound on terms that only lost replicas know, and logs of 1ae7cd0 give the high bits a meaning. |
 | What does a consent name? | The copy's digest. It is refused if the replica's own log is longer, so three undamaged founders lose no committed entry. | The epoch alone: the authority could then choose any old backup. |
 | Who verifies consents? | Each replica, under its installed topology, when it changes its epoch | Every holder of the record: keys rotate, so an old consent would make every later record invalid. |
-| Is a recovery from three intact logs lossless? | It keeps every job, and loses the outcomes of the live ones like any other | Keeping the live jobs, as 1ae7cd0 did: a rolled-back disk looks intact (`bug-restore-expires-success.md`). After a manual procedure they could only expire. |
+| Is a recovery from three intact logs lossless? | It keeps every job, and loses the outcomes of the live ones like any other | Keeping the live jobs, as 1ae7cd0 did: a rolled-back disk looks intact (`bugs/restore-expires-success.md`). After a manual procedure they could only expire. |
 
 ## Starting with three replicas
 
@@ -27,7 +27,7 @@ My first rule was "a majority of disks that are restored and unused". It breaks 
 A, B and D then start the epoch a second time. Naming the three founders in the declaration is not enough either: with all five running, the other four can elect while founder C only answers probes.
 A marker that lasts one boot would make each early restart need a new declaration.
 
-So no other replica takes a floor until all founders have stored a ballot of the first election. `docs/replication.md` has the proof.
+So no other replica takes a floor until all founders have stored a ballot of the first election. `docs/internals/replication.md` has the proof.
 `two_founders_that_return_to_their_restored_disks_lose_nothing` runs the second counterexample, and `tests/mutations/elect-without-founder.patch` removes the restriction.
 
 ## Lost outcomes

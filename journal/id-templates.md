@@ -57,5 +57,5 @@ Only the last two allocate. 20 million such cells take 6 to 26 s of CPU time, ag
 | Case | Two inputs that look the same |
 |---|---|
 | A short and a long form that are declared as two schemes, or as `[0-9]{10}\|[0-9]{12}` | Swedish numbers, where they are one person; Russian taxpayer numbers, where they are a company and a person |
-| A numeric column under two numeric schemes, in which every ID has lost 0 or 3 zeros. The company's check [now fails](bug-numeric-type-hides-debt.md). | Company `00043069000100`; person `43069000100` |
+| A numeric column under two numeric schemes, in which every ID has lost 0 or 3 zeros. The company's check [now fails](bugs/numeric-type-hides-debt.md). | Company `00043069000100`; person `43069000100` |
 | A typing error that fits a template and its check digit | That ID; the borrower who has it |

@@ -25,7 +25,7 @@ The change is one field of a charge, and a flipped bit in the bucket's key. Its 
 A process refuses a second grid, so each bank enforces "one grid" for its own positions, whatever the others approve. Nested grids would allow a rolling change; nobody has asked for one. Steps below $10 and $100 are refused,
 since the larger budget would then be nearly exact.
 
-**What I had not expected.** The two budgets multiply. Five checks on a $50 grid find the step, and three exact checks then divide it by 27: $1.85, against $185 without the grid. [The manual](../docs/query-budget.md#the-budget-on-the-grid) says so,
+**What I had not expected.** The two budgets multiply. Five checks on a $50 grid find the step, and three exact checks then divide it by 27: $1.85, against $185 without the grid. [The manual](../docs/concepts/query-budget.md#the-budget-on-the-grid) says so,
 and the default policy stays exact. One shared budget would keep the exact one's bound only until the grid had been searched once, since the rounded total changes slowly.
 
 ## `Retry-After`

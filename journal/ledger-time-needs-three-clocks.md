@@ -4,7 +4,7 @@
 
 At 1ae7cd0 a replica kept its former anchor when no three clocks agreed. Five later fixes each added a rule for a case in which that anchor was wrong: a cap at the fastest clock, a lower bound
 from the peers' messages, their unconfirmed gaps, "ahead of all peers" and "behind all peers". Two cases remained, each with an expected failure: with two replicas down, two fast clocks advanced ledger time, and
-two slow ones permitted a late success. [Both look like a run with one wrong clock](bug-fast-follower-moves-ledger-time.md).
+two slow ones permitted a late success. [Both look like a run with one wrong clock](bugs/fast-follower-moves-ledger-time.md).
 
 ## Options
 

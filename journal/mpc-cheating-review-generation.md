@@ -10,7 +10,7 @@ to three with five members live (B, C), and one cheater can stop a group unnamed
 
 A *window* is five batches. Guests count among the five seats and the two cheaters.
 
-1. The seats run [today's gates](../docs/mpc.md#generation). At the last gate the king sends `u`, and each seat refuses zero and computes `χ(u)`.
+1. The seats run [today's gates](../docs/internals/mpc.md#generation). At the last gate the king sends `u`, and each seat refuses zero and computes `χ(u)`.
 2. They compare a hash of all scales, all `u` and each seat's commitments to its parts of six coins. A coin hashes all five parts, and a seat reveals a part after finishing the preceding step.
 3. The first coin gives a weight `γ_i` to each of a block's 172 triples: 109 products, `(s, s, 1)` for 62 signs, and `(left, right, u)`. The claim is `Σ γ_i x_i y_i = Σ γ_i z_i`.
 4. A fold by `k` reads the vectors as polynomials with `k` coefficients, one reversed, so that the claim is coefficient `k - 1` of their inner product. Degree reductions give the other coefficients, and all

@@ -40,4 +40,4 @@ The rank test also shows that the masks are minimal: removing any one of the ten
 
 ## Not covered
 
-That `v²` hides `χ(v)`, and that `t² σ` is uniform, are not linear facts. `docs/mpc.md` argues them.
+That `v²` hides `χ(v)`, and that `t² σ` is uniform, are not linear facts. `docs/internals/mpc.md` argues them.

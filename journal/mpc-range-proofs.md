@@ -91,7 +91,7 @@ corrections, three forms and MACs can stay. The work is:
 
 1. Import the 36 digits into authenticated stock (open `d - ρ`), and check `P(d) = 0` from preprocessed powers of `ρ`, with coefficients drawn after the import.
    Octal needs 7 products for each digit, 12 kB per bank; base 4 needs 51 digits and 7 kB, and is a constant in `range_proof.rs` plus the digit polynomial.
-   Step 6 of `docs/inputs.md` stays. The 16 coefficients and the 72 openings go, which saves 5.5 kB per bank; base 4 adds 15 corrections.
+   Step 6 of `docs/internals/inputs.md` stays. The 16 coefficients and the 72 openings go, which saves 5.5 kB per bank; base 4 adds 15 corrections.
 2. Add the manipulation-detection tag, one correction for each attempt, with its key from the unused sharings. Without it a shifted digit of an honest bank
    leaks through validity, as a shifted share does today.
 3. The records' digest in the member form is the king's word. That is harmless once nothing is hashed from it, and a member's own record is under its MAC.

@@ -22,7 +22,7 @@ The log has keys, never rows: the agent reads each changed loan again through th
 A key is mapped to loans when it is read, not in the trigger. A trigger on `customers` cannot see a loan that a concurrent transaction adds, and would miss it
 (`changes::joined_and_united_tables_are_followed_by_their_keys`).
 
-Keys were first declared, and are now [derived](bug-postgresql-unnamed-changes.md). Taking a column named `loan_id` would be wrong without an error under `'M-' || loan_id`. A table without a key costs a snapshot for each change, which is slow and right.
+Keys were first declared, and are now [derived](bugs/postgresql-unnamed-changes.md). Taking a column named `loan_id` would be wrong without an error under `'M-' || loan_id`. A table without a key costs a snapshot for each change, which is slow and right.
 
 ## What fires no trigger
 

@@ -43,9 +43,9 @@ The original run recorded no signal, so it is matched by its symptoms. Run fault
 ### Three running replicas that do not serve
 
 In `slow`, seed 1, the audit paused replica 0 for over a second, resumed it, saw `/readyz` succeed, and paused two others 70 ms later. Replica 0
-was still excluded, and the shard served nothing for the 60 s until the run ended. `docs/replication.md` states this cost of the exclusion,
+was still excluded, and the shard served nothing for the 60 s until the run ended. `docs/internals/replication.md` states this cost of the exclusion,
 and `a3fc69a` did not have it. No data is at risk. Counting the replica earlier would break rule 3's proof, so the service is unchanged, and
-the limit is now under P8 in `docs/guarantees.md`.
+the limit is now under P8 in `docs/concepts/guarantees.md`.
 
 The audit assumed that any three replicas serve. Before each round it now waits until all five have applied the highest index. Its pauses and
 timeouts are unchanged. An operator has no better signal: `/readyz` succeeds, and `bulwark_ledger_has_excluded_replica` shows only a full exclusion.
@@ -60,7 +60,7 @@ that failed before.
 ### A corrupt `book-baseline.json` stops a bank's contributions
 
 In `faults`, seed 23 at `a335a38`, a flipped bit in that file made the agent refuse its book, which had no control totals, and the run ended after
-60 s without `/readyz`. The refusal is intended, and the log gives the remedy, but `docs/csv-books.md` did not mention it. It does now, and the checker
+60 s without `/readyz`. The refusal is intended, and the log gives the remedy, but `docs/banks/csv-books.md` did not mention it. It does now, and the checker
 confirms the book after it corrupts an agent's file, as it already resets the query budget. That is an operator's action, not a recovery by the service.
 
 ### A corrupted snapshot made a replica panic

@@ -10,7 +10,7 @@ critical code. When it began, the harness's fault scenarios reported no violatio
 
 | Choice | Alternative | Why |
 |---|---|---|
-| Only `bulwark up`, `cluster.json`, HTTP and signals | Reuse the harness's process control or the Python client | Shared code shares bugs. Writing the mask derivation from `docs/api.md` also tested that page. |
+| Only `bulwark up`, `cluster.json`, HTTP and signals | Reuse the harness's process control or the Python client | Shared code shares bugs. Writing the mask derivation from `docs/reference/api.md` also tested that page. |
 | Per-job rules on intervals | A general linearizability search | A job's state only moves forward, so a violation is a lower state in a read that began after a higher one was seen. Account totals are bounded the same way. |
 | Concurrent fault sequences for the shard, each group, the agents and the webhooks | One fault at a time | The harness already does the latter. Every sequence waits for `/readyz`, which keeps it within two damaged disks. |
 | Retry every unanswered key at the end | Allow unknown jobs in the export | Then exported jobs must equal acknowledged jobs, which tests that a 4xx saved nothing. |

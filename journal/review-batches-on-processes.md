@@ -12,7 +12,7 @@ recorded what clients sent and received while processes failed, and checked each
 | P1 | Every job that any response showed is found again, and is in the final export. No 202 arrives while three replicas' `fsync` is blocked. A job with over 15 s left at its 202 does not expire. |
 | P2, P4 | All terminal documents of a job are equal. Each job has a delivered, correctly signed callback, and repeats have one body. |
 | P3 | No result is decided after the cut-off, and no request after the deadline finds a live job or a held fee. |
-| P5, P10 | The signature, the four commitments and the masked verdict are recomputed from `docs/receipts.md`. No two signatures share a nonce. |
+| P5, P10 | The signature, the four commitments and the masked verdict are recomputed from `docs/reference/receipts.md`. No two signatures share a nonce. |
 | P6 | No data directory or log has a borrower ID, a reference, a hold's ID, or two marker amounts in any of four encodings. A bank that was not asked has no audit line. No bank reads another's job. |
 | P7 | No read, lookup, listing, feed or account is older than an earlier response. |
 | P8 | Outcomes are counted for each fault. The host's load was 40 to 210 on 32 cores, so lateness was reviewed and failed no run. |
@@ -60,7 +60,7 @@ None has a fix or a test yet.
 
 | Finding | Evidence | Cause |
 |---|---|---|
-| A declined claim can count after its desk has read the result, against `docs/holds.md`. That can only decline. | Once, at 59bc0b0e. A bank's two agents were cut from each other, and a read of its declined job took 250 ms. A check that arrived 40 ms later counted one hold too many. | Inferred: the release waits only for siblings that answer, and fences no other. |
+| A declined claim can count after its desk has read the result, against `docs/banks/holds.md`. That can only decline. | Once, at 59bc0b0e. A bank's two agents were cut from each other, and a read of its declined job took 250 ms. A check that arrived 40 ms later counted one hold too many. | Inferred: the release waits only for siblings that answer, and fences no other. |
 | A bank that is cut from the leader alone gets 503 for 4.2 s. The target is 1.5 s. | Three of three cuts at 59bc0b0e | A follower relays the bank's contributions, but not its submissions, which wait for the handover. |
 | After every connection is silently dropped, the next 202 can take over the target of 3 s. | 1.9, 3.4 and 3.5 s, with 2 to 6 expired jobs | Not investigated; the host was loaded. |
 | Issued keys miss 99% from 2 s after a shard's outage. | In three outages at 59bc0b0e, 118 of 133 checks got a result, 10 got 429 and 5 got 503. A lighter run at b6fb3971 had no 429. | Each 503 is a contributor that needs the missing shard, as documented. Nine 429s were one burst at the other shard's only group. |

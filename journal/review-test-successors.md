@@ -19,7 +19,7 @@ The successors in sealing, the worker, the ledger's `shard` tests, the journal a
 | `tests/test_load.py` | Unchanged since 1ae7cd0 |
 | `tests/promises`: a later book or outage is accepted for a job that may have been collected again | Accepted, as P1 now reads. But any earlier fault of a worker or a replica in the run widens the period, so under random faults it ends at the decision for nearly every job. |
 | `lost_disk_restores_no_query_…` waits for a 200 from `/readyz` | Accepted. The former wait accepted a degraded agent, and the test now also asserts the refusal's reason. |
-| `docs/guarantees.md` against 1ae7cd0 | No promise is weaker, except by design: P1's collecting again and its budget units, lost outcomes after a recovery, and P11's two opt-outs. It named 11 tests that no longer existed, and b9c66d31 names their successors. |
+| `docs/concepts/guarantees.md` against 1ae7cd0 | No promise is weaker, except by design: P1's collecting again and its budget units, lost outcomes after a recovery, and P11's two opt-outs. It named 11 tests that no longer existed, and b9c66d31 names their successors. |
 | `admission/tests/overload` became `admission/tests/scheduler` | **Weaker**; see below |
 
 ## Admission
@@ -35,7 +35,7 @@ Nine scenarios that the credits passed had no run like them. The review ported s
 
 In the model, a stall of 3 to 10 s also caused refusals for 5 to 8 s after its end. On real processes, pausing the workers for 5 or 20 s caused none, and a stall of every replica's `fsync` for 5 s caused 3 s of them.
 
-Two are not ported: the submitter's slow link, which the leader cannot see and `docs/admission.md` lists as a limit, and stuck jobs while they are live.
+Two are not ported: the submitter's slow link, which the leader cannot see and `docs/internals/admission.md` lists as a limit, and stuck jobs while they are live.
 
 `known_misses.rs` also exempts runs that had to pass before, such as a long failover (5% lost) and a slow bank (0.7%) on the slowest network. The former expected failures HANG25, HANG26 and HANG28 are among its entries, so
 they are bounded and not fixed. The small shard's test allows 0.1% of late jobs instead of none, and the suite passes only with seed 1.

@@ -19,7 +19,7 @@ For the settings, an outdated replica could have been made unready. Then the fir
 themselves lets any replica lead correctly. It still hands over to a newer majority, since it cannot hear processes that its file lacks.
 
 A new bank counts as a member at once, so that no check is approved without it. An outdated submitter cannot be told from one that wants to omit that
-bank, so the bank [reports an outage itself](bug-submitter-omits-joining-bank.md) until most banks have the revision.
+bank, so the bank [reports an outage itself](bugs/submitter-omits-joining-bank.md) until most banks have the revision.
 
 **Wrong guess.** Three readers were taken to be enough. A test expired a job whose third reader had just been replaced, and lacked the older stock: all
 three leases came from that stock, within 50 ms. Stock on which a lease has failed is now offered after stock that every member holds.

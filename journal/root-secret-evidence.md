@@ -40,7 +40,7 @@ A failure's document has a `request_key`, and nothing in an untagged failure wit
 
 | Option | Result |
 |---|---|
-| Assume the present secret | A wrong `request_key` for the lost secret's failures, which was [RESULT23](bug-new-root-secret-breaks-history.md) |
+| Assume the present secret | A wrong `request_key` for the lost secret's failures, which was [RESULT23](bugs/new-root-secret-breaks-history.md) |
 | Send the callback without `request_key`, since a failure has no verdict | Needs no input, but an earlier attempt may have arrived, and a callback must repeat identically. The bank would still lose a key that it has. |
 | Infer the time from the present secret's first success | A former agent can still submit after it, and a failure can precede it |
 | **`--lost-secret-used-until`** | Chosen. It is required if the secret stays the same, so no default loses a callback, and refused otherwise, since a new secret has no untagged jobs. |

@@ -14,7 +14,7 @@ A job's ID names its shard, a cursor counts that shard's entries, and each bank'
 So the jobs go through the heir's log, as ordinary terminal entries whose bank sequence numbers have a *base* in the top 16 bits. The store, snapshots, backups and archives needed no change. A read by job ID or key
 needs none either, since those IDs are unique. Listings, accounts and statements name the removed shard, which keeps its position in the cursor and its recovery ID. A heir that leaves passes on its imports under new bases.
 
-The source is *sealed* first, so that any of its leaders builds the same pages, and the heir logs its cursor. If the source is recovered [before its removal](bug-removal-revives-lost-jobs.md), the import starts again under a new base, and the abandoned entries count as pruned.
+The source is *sealed* first, so that any of its leaders builds the same pages, and the heir logs its cursor. If the source is recovered [before its removal](bugs/removal-revives-lost-jobs.md), the import starts again under a new base, and the abandoned entries count as pruned.
 
 ## Options for the registers
 

@@ -19,7 +19,7 @@ detachment and the fixed share holds. A shard only stores a compare-and-swap reg
 | Sending each charge with the bucket as the reply | It needs a second mechanism for catching up. One exchange of log pages does both, and batches by itself. |
 | Detaching as soon as a sibling is silent | Built first. Stopping both agents in turn left the last one detached, and the other then had only its share. An agent now detaches only for a waiting charge. |
 
-The price was that the bank was missing while a fenced agent's sibling was down. That seemed unavoidable, but a fence can [name its budgets](bug-one-agent-stops-its-sibling.md).
+The price was that the bank was missing while a fenced agent's sibling was down. That seemed unavoidable, but a fence can [name its budgets](bugs/one-agent-stops-its-sibling.md).
 An agent that is cut off from all shards and its sibling also contributes nothing.
 
 Buckets merge as sets of charges. The budget clocks of two agents are unrelated, so a message carries ages. A bucket keeps 32 charges, and folds older ones into a level. Two agents can fold different

@@ -82,5 +82,5 @@ the state's record of leased blocks, which the leader's own record masks. It now
 
 ## Runs on batches
 
-At 5a8c2238, 1,999 of seeds 0 to 1,999 passed. Seed 642 [expired an invalid job](bug-missing-blocks-expire-invalid-job.md), which is fixed. Mixed seeds 3,200 to 3,299 passed. Seed 3206 had once expired a job on the
+At 5a8c2238, 1,999 of seeds 0 to 1,999 passed. Seed 642 [expired an invalid job](bugs/missing-blocks-expire-invalid-job.md), which is fixed. Mixed seeds 3,200 to 3,299 passed. Seed 3206 had once expired a job on the
 former path; its draws are now different, so that expiry stays undiagnosed. Nine seeds of `--pauses` consumed 1.004 times the triples that they needed.

@@ -1,6 +1,6 @@
 # Successors of the tests of declared keys
 
-The setting `tables` is gone ([the design](bug-postgresql-unnamed-changes.md)). Tests that only lost that setting are not listed.
+The setting `tables` is gone ([the design](bugs/postgresql-unnamed-changes.md)). Tests that only lost that setting are not listed.
 
 | Former test | Successor |
 |---|---|

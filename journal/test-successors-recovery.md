@@ -1,6 +1,6 @@
 # Successors of the tests of forced recoveries and restores
 
-`declared-recovery.md` has the design. A test that is not listed has only had its commands replaced by those of `docs/recovery.md`.
+`declared-recovery.md` has the design. A test that is not listed has only had its commands replaced by those of `docs/operators/recovery.md`.
 
 ## `crates/consensus/tests`
 

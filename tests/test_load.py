@@ -29,7 +29,7 @@ def test_offered_jobs_are_on_time_with_a_faulty_member_in_each_group(
 
 
 @pytest.mark.xfail(
-    raises=KnownBugError, strict=False, reason="journal/bug-full-ledger-links-expire-checks.md"
+    raises=KnownBugError, strict=False, reason="journal/bugs/full-ledger-links-expire-checks.md"
 )
 def test_admitted_jobs_meet_the_default_timeout_on_full_ledger_links(tmp_path: Path) -> None:
     report = run_bench(tmp_path, 120, build_link_limits(REPLICAS, 5))

@@ -1,1 +1,4 @@
-"""Gives each role each single fault on real processes. See docs/testing.md#the-fault-matrix."""
+"""Gives each role each single fault on real processes.
+
+See docs/internals/testing.md#the-fault-matrix.
+"""

@@ -1,1 +1,1 @@
-"""Black-box check of promises P1 to P11 on a real cluster. See docs/guarantees.md."""
+"""Black-box check of promises P1 to P11 on a real cluster. See docs/concepts/guarantees.md."""

@@ -98,7 +98,7 @@ def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None
             marks=pytest.mark.xfail(
                 raises=KnownBugError,
                 strict=False,
-                reason="journal/bug-suspended-agent-shortens-deadlines.md",
+                reason="journal/bugs/suspended-agent-shortens-deadlines.md",
             ),
         ),
     ],

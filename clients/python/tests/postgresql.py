@@ -40,7 +40,7 @@ USER = "nobody" if os.geteuid() == 0 else None
 
 def read_manual_example(language: str) -> str:
     """Returns the first block of `language` in the manual."""
-    text = (PROJECT_DIRECTORY / "../../docs/postgresql.md").read_text()
+    text = (PROJECT_DIRECTORY / "../../docs/banks/postgresql.md").read_text()
     return text.split(f"```{language}\n")[1].split("```")[0]
 
 

@@ -68,7 +68,7 @@ def test_documented_example_verifies_saved_files(bank: Bank, auditor: Auditor) -
     document, request = fetch_signed_document(bank)
     for name, value in [("job", document), ("jwks", auditor.jwks), ("request", request)]:
         (auditor.directory / f"{name}.json").write_text(json.dumps(value))
-    manual = (Path(__file__).parents[3] / "docs/receipts.md").read_text()
+    manual = (Path(__file__).parents[3] / "docs/reference/receipts.md").read_text()
     example = manual.partition("```python")[2].partition("```")[0]
     command = [sys.executable, "-c", example]
     output = subprocess.check_output(command, cwd=auditor.directory, text=True)

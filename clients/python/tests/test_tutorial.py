@@ -1,4 +1,4 @@
-"""Follows docs/tutorial.md as it is written, on a real cluster."""
+"""Follows docs/banks/tutorial.md as it is written, on a real cluster."""
 
 import doctest
 import os
@@ -11,7 +11,7 @@ import pytest
 from support import PROJECT_DIRECTORY, WAIT_TIMEOUT_SECONDS
 
 ROOT_DIRECTORY = PROJECT_DIRECTORY.parents[1]
-TUTORIAL_FILE = ROOT_DIRECTORY / "docs/tutorial.md"
+TUTORIAL_FILE = ROOT_DIRECTORY / "docs/banks/tutorial.md"
 
 
 def fail_at_timeout(*_: object) -> None:

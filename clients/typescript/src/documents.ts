@@ -1,4 +1,4 @@
-/** The JSON documents of docs/api.md and docs/receipts.md. Amounts are integer cents. */
+/** The JSON documents of docs/reference/api.md and docs/reference/receipts.md. Amounts are integer cents. */
 
 /** A receipt, a job document or a request does not verify. */
 export class VerificationError extends Error {

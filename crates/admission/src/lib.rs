@@ -1,6 +1,6 @@
 //! Admission control: the [`Scheduler`] of a shard's leader. It has no I/O and no clock.
 //!
-//! `docs/admission.md` describes the rules, and `journal/admission-scheduler.md` what each one gains.
+//! `docs/internals/admission.md` describes the rules, and `journal/admission-scheduler.md` what each one gains.
 
 mod background;
 mod constants;

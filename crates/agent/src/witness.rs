@@ -4,7 +4,7 @@
 //! Invariant: a job's terminal state leaves the agent only after the file durably names an entry that covers it.
 //!
 //! One task writes the file, and callers only watch it. A caller's future may stop being polled, and would block
-//! all others if it were queued for a lock. See `journal/bug-seen-entry-lock-stops-agent.md`.
+//! all others if it were queued for a lock. See `journal/bugs/seen-entry-lock-stops-agent.md`.
 
 use std::{
     fs, io,

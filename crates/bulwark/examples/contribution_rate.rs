@@ -1,5 +1,5 @@
 //! Measures what one agent spends on its positions in batches of consortium-wide checks, with the default query
-//! budget. See `docs/bank-integration.md`.
+//! budget. See `docs/banks/bank-integration.md`.
 //!
 //! The agents, four replicas and the workers that get the inputs are real processes. This process plays the
 //! fifth replica, and encrypts the other banks' rows. It sends `bank-00` a batch at each tick, and any full batch at once.

@@ -1,4 +1,4 @@
-//! `bulwark ledger`: an operator's commands on one replica or archive. `docs/recovery.md` shows their output.
+//! `bulwark ledger`: an operator's commands on one replica or archive. `docs/operators/recovery.md` shows their output.
 
 use std::{
     path::{Path, PathBuf},
@@ -289,7 +289,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
         }
         LedgerCommand::ForceRecovery { .. } => bail!(
             "a recovery is declared: `ledger backup` of the longest log, `ledger consent` by three operators, \
-             `authority recover-shard`, `install` and `ledger restore`; see docs/recovery.md"
+             `authority recover-shard`, `install` and `ledger restore`; see docs/operators/recovery.md"
         ),
     }
 }

@@ -1,5 +1,5 @@
 //! Stops counting one absent replica, so that the other four can recover without it. Every entry
-//! carries the exclusion that holds from it on. `docs/replication.md` has the rule and its proof.
+//! carries the exclusion that holds from it on. `docs/internals/replication.md` has the rule and its proof.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Keeps two processes with one replica's key from counting at once. `docs/replication.md` has the rule.
+//! Keeps two processes with one replica's key from counting at once. `docs/internals/replication.md` has the rule.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

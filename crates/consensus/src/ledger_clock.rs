@@ -8,7 +8,7 @@
 //!
 //! A sample is an offset from the local monotonic clock, and is only as good as that clock has been
 //! since. So samples expire, and any sign of a pause or a step suspends all of them at once.
-//! `docs/replication.md` has the error bounds.
+//! `docs/internals/replication.md` has the error bounds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

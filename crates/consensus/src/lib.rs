@@ -1,5 +1,5 @@
 //! Replication of one ledger shard: Raft, a durable log, ledger time and recovery, generic over
-//! an application [`StateMachine`]. `docs/replication.md` describes the protocols.
+//! an application [`StateMachine`]. `docs/internals/replication.md` describes the protocols.
 
 mod applier;
 mod archive;

@@ -1,4 +1,4 @@
-//! Keeps a replaced replica from counting beside its replacement. `docs/replication.md` has the rule.
+//! Keeps a replaced replica from counting beside its replacement. `docs/internals/replication.md` has the rule.
 
 use std::collections::BTreeMap;
 

@@ -86,7 +86,7 @@ impl Plan {
             true => Ok(plan),
             false => Err(
                 "a new cluster needs [settings.borrower_id_schemes], since a mistyped ID would \
-                 appear to have no debt (see docs/borrower-ids.md)",
+                 appear to have no debt (see docs/banks/borrower-ids.md)",
             )
             .with_path(path),
         }

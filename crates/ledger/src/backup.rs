@@ -1,4 +1,4 @@
-//! Copies the log and the terminal jobs of a replica or an archive to a backup, and back. `docs/recovery.md` has
+//! Copies the log and the terminal jobs of a replica or an archive to a backup, and back. `docs/operators/recovery.md` has
 //! the procedure and states what a restore loses.
 
 use std::{

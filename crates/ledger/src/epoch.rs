@@ -1,4 +1,4 @@
-//! The steps of a declared recovery on the disk of one stopped replica. `docs/recovery.md` has the procedure.
+//! The steps of a declared recovery on the disk of one stopped replica. `docs/operators/recovery.md` has the procedure.
 //!
 //! Invariant: a disk is used only in the cluster, shard and epoch that it names, and a consent exists
 //! only after its replica has durably left its epoch.

@@ -1,5 +1,5 @@
 //! One ledger shard: the deterministic job state machine, the store of terminal jobs and the
-//! server around them. `docs/ledger.md` describes the rules.
+//! server around them. `docs/internals/ledger.md` describes the rules.
 //!
 //! [`state::LedgerState`] is pure. [`Ledger`] adds replication and request handling, and takes its
 //! network, disk, clock and [`store::TerminalStore`] as arguments, so that a simulator can run it.

@@ -244,7 +244,7 @@ fn commit_stall_without_an_election_extends_live_leases() {
     assert_eq!(scenario.list_leases(GROUPS[0]), [lease]);
 }
 
-/// See `journal/bug-job-uses-up-its-leases.md`.
+/// See `journal/bugs/job-uses-up-its-leases.md`.
 #[test]
 #[should_panic(expected = "RESULT26: the job gets no further lease")]
 fn job_is_leased_after_three_losses_of_triples() {

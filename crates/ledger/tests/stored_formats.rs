@@ -1,4 +1,4 @@
-//! Golden files of commands, snapshots and terminal entries. See `docs/formats.md`.
+//! Golden files of commands, snapshots and terminal entries. See `docs/reference/formats.md`.
 #![allow(clippy::unwrap_used)]
 
 use std::{collections::BTreeMap, env, fs};

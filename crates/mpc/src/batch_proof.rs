@@ -12,7 +12,7 @@
 //!
 //! except the constant one, which is zero for valid digits. At a hashed `point`, the members open each
 //! *masked digit* `d_j + s_j * point`. These give the right-hand side, the proof's public *value*, which
-//! must equal their sharing of `G(point)`. `docs/inputs.md` has the privacy and soundness argument.
+//! must equal their sharing of `G(point)`. `docs/internals/inputs.md` has the privacy and soundness argument.
 
 use std::array;
 use std::ops::Range;

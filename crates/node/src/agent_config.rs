@@ -47,7 +47,7 @@ pub struct AgentConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub callback_url: Option<String>,
     /// Confirms that `callback_url` was removed on purpose. It is off by default so that an omission
-    /// loses no callback; set it when the bank changes to polling (journal/bug-agent-without-url-discards-callbacks.md).
+    /// loses no callback; set it when the bank changes to polling (journal/bugs/agent-without-url-discards-callbacks.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_callbacks: bool,
     /// The CA certificates (PEM) that verify `callback_url`, instead of the system's.
@@ -193,7 +193,7 @@ pub struct CsvConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub require_totals: Option<bool>,
     /// Refuses a file unless the consortium declares an ID format. The default is `require_totals`. With
-    /// `false`, a mistyped ID has no debt (journal/bug-ids-without-format.md).
+    /// `false`, a mistyped ID has no debt (journal/bugs/ids-without-format.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub require_id_format: Option<bool>,
     /// Reads a negative balance as no debt. It is off by default, unless `require_totals` is, because debt
@@ -209,12 +209,12 @@ pub struct CsvConfig {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_zero_decimals: bool,
     /// Reads IDs of a declared format that have only zeros after 15 digits. It is off by default because
-    /// a spreadsheet rounds IDs so; set it if they are issued so (journal/bug-rounded-id-found-first.md).
+    /// a spreadsheet rounds IDs so; set it if they are issued so (journal/bugs/rounded-id-found-first.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_trailing_zero_ids: bool,
     /// States that no ID has passed through a numeric type, so that no check fails for a row under its ID
     /// without zeros or rounded. It is off by default because such a row would hide debt; set it if IDs are
-    /// text from booking to export (journal/bug-numeric-type-hides-debt.md).
+    /// text from booking to export (journal/bugs/numeric-type-hides-debt.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_exact_ids: bool,
     /// Needed only if a character of the file can contain the delimiter's byte.

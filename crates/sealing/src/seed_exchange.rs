@@ -305,7 +305,7 @@ mod tests {
         );
     }
 
-    /// See `journal/bug-repaired-seed-unbound.md`.
+    /// See `journal/bugs/repaired-seed-unbound.md`.
     #[test]
     #[should_panic(expected = "LEAK24: the repaired table has a wrong master seed")]
     fn repair_accepts_no_wrong_master_seed_while_the_third_holder_is_down() {

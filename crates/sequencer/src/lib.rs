@@ -1,4 +1,4 @@
-//! How a shard's leader takes checks through batches to their leases. `docs/batches.md` describes the protocol.
+//! How a shard's leader takes checks through batches to their leases. `docs/internals/batches.md` describes the protocol.
 //!
 //! [`Sequencer`] has no I/O and no clock. Its owner passes in ledger time, and carries out its [`Action`]s.
 

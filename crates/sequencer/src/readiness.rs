@@ -1,4 +1,4 @@
-//! Decides a row that lacks some inputs. `docs/consortium-checks.md` has the rules.
+//! Decides a row that lacks some inputs. `docs/concepts/consortium-checks.md` has the rules.
 //!
 //! Invariant: a bank is missing only if each of its agents has reported an outage, is late by its heartbeats, or
 //! has left the leader's calls unanswered for the whole collection time. Neither a refusal nor an overload makes it missing.

@@ -1,4 +1,4 @@
-//! The metrics of the collection. `docs/batches.md` describes them.
+//! The metrics of the collection. `docs/internals/batches.md` describes them.
 
 use std::collections::BTreeMap;
 

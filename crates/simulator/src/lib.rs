@@ -1,4 +1,4 @@
-//! A seeded, deterministic simulation of one shard, or of three. `docs/testing.md` describes its use.
+//! A seeded, deterministic simulation of one shard, or of three. `docs/internals/testing.md` describes its use.
 //!
 //! The five ledger replicas (Raft, storage, the sequencer, request handling), the workers (triple generation,
 //! evaluation, FROST) and the agents' contributors, submitters and budgets are the production code.

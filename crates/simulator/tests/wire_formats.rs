@@ -1,4 +1,4 @@
-//! Golden files of the messages of agents, workers and the ledger's clients. See `docs/formats.md`.
+//! Golden files of the messages of agents, workers and the ledger's clients. See `docs/reference/formats.md`.
 
 use bulwark_messages::{
     agent_api::AgentRequest,

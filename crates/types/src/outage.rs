@@ -1,4 +1,4 @@
-//! When a consortium-wide check may go ahead without a bank. `docs/consortium-checks.md` has the rules.
+//! When a consortium-wide check may go ahead without a bank. `docs/concepts/consortium-checks.md` has the rules.
 
 use std::time::Duration;
 

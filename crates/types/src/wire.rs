@@ -1,7 +1,7 @@
 //! The binary encoding of messages: postcard, so field order and variant order are the format.
 //!
 //! A released encoding never changes. A later version appends variants, and sends one only on a
-//! connection that has negotiated that version. So decoding needs no version. See `docs/formats.md`.
+//! connection that has negotiated that version. So decoding needs no version. See `docs/reference/formats.md`.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};

@@ -1,6 +1,6 @@
 //! The rule by which a member finds a seat late, and its application to batches.
 //!
-//! `docs/slow-members.md` describes what follows from it.
+//! `docs/internals/slow-members.md` describes what follows from it.
 
 use std::{collections::BTreeMap, time::Duration};
 

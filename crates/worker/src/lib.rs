@@ -3,7 +3,7 @@
 //! Every member generates blocks and evaluates leases on request. One member also coordinates: it
 //! talks to the ledger, plans the stock and names other members for the rows that a first plan leaves unfinished.
 //! Safety never depends on there being only one coordinator.
-//! `docs/workers.md` describes the protocol.
+//! `docs/internals/workers.md` describes the protocol.
 
 mod block_store;
 mod clock;

@@ -190,7 +190,7 @@ fn members_sign_no_rejection_of_inputs_that_they_can_read() {
     assert_eq!(count_rejection_signers(|_| {}), 0);
 }
 
-/// See `journal/bug-members-sign-unfounded-rejection.md`.
+/// See `journal/bugs/members-sign-unfounded-rejection.md`.
 #[test]
 #[should_panic(expected = "LEAK22: members reject a job that their coordinator has altered")]
 fn members_sign_no_rejection_of_inputs_that_the_coordinator_has_altered() {

@@ -370,7 +370,7 @@ fn job_keeps_its_attempts_while_restarted_members_wait_for_their_key() {
     world.check_verdicts();
 }
 
-/// See `journal/bug-refunded-job-yields-verdict.md`.
+/// See `journal/bugs/refunded-job-yields-verdict.md`.
 #[test]
 #[should_panic(expected = "LEAK18: a member's operator can read the verdict of a refunded job")]
 fn expired_job_shows_no_verdict_to_a_submitter_that_operates_a_member() {

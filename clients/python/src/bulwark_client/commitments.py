@@ -1,4 +1,4 @@
-"""The commitments of a receipt, as docs/receipts.md defines them."""
+"""The commitments of a receipt, as docs/reference/receipts.md defines them."""
 
 import hashlib
 import hmac

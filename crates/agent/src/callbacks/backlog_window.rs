@@ -45,7 +45,7 @@ impl BacklogWindow {
 mod tests {
     use super::*;
 
-    /// See `journal/bug-variable-latency-throttles-backlog.md`.
+    /// See `journal/bugs/variable-latency-throttles-backlog.md`.
     #[test]
     #[should_panic(expected = "variable-latency-throttles-backlog: the window is small")]
     fn variable_latency_does_not_shrink_the_window() {

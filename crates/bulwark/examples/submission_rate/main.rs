@@ -1,4 +1,4 @@
-//! Measures how many consortium-wide checks of 60 banks one agent can submit. See `docs/bank-integration.md`.
+//! Measures how many consortium-wide checks of 60 banks one agent can submit. See `docs/banks/bank-integration.md`.
 //!
 //! The agent and the workers that get its inputs are real processes. This process is the loan desk, the webhook and
 //! the shard's leader. The agent does all of its work for each check: the request, the borrower's envelope, the

@@ -121,7 +121,7 @@ async fn attempts_while_a_contributor_is_down_cost_no_budget() {
     assert!(fetch_metric(&cluster, parse_node("bank:bank-01"), metric).await > 0.0);
 }
 
-/// The figure of `docs/query-budget.md`: `dti_ok` and `stress_ok` are two thresholds on one payment.
+/// The figure of `docs/concepts/query-budget.md`: `dti_ok` and `stress_ok` are two thresholds on one payment.
 #[tokio::test]
 async fn default_budget_locates_a_payment_within_185_dollars() {
     const PAYMENT_CENTS: u64 = 312_345;
@@ -329,7 +329,7 @@ async fn replacement_of_the_budget_store_restores_no_query() {
     assert_eq!(count_verdicts(&desk, "b-1").await, 0);
 }
 
-/// See `journal/bug-budget-store-deletion-restores-budgets.md`.
+/// See `journal/bugs/budget-store-deletion-restores-budgets.md`.
 #[tokio::test]
 #[should_panic(expected = "LEAK20: an empty data directory has restored the budget")]
 async fn loss_of_the_data_directory_restores_no_query() {

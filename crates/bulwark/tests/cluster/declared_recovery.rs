@@ -1,4 +1,4 @@
-//! The runbook in `docs/recovery.md`, and what banks see of a recovery.
+//! The runbook in `docs/operators/recovery.md`, and what banks see of a recovery.
 
 use std::{collections::BTreeMap, fs, path::Path, process::Command, time::Duration};
 
@@ -23,7 +23,7 @@ use crate::support::{
     webhook::Webhook,
 };
 
-const RUNBOOK: &str = include_str!("../../../../docs/recovery.md");
+const RUNBOOK: &str = include_str!("../../../../docs/operators/recovery.md");
 
 fn list_replicas() -> [NodeId; 5] {
     [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")))

@@ -411,7 +411,7 @@ async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
     wait_for_missing_banks(&desk, &[]).await;
 }
 
-/// See `journal/bug-early-replacement-refuses-checks.md`.
+/// See `journal/bugs/early-replacement-refuses-checks.md`.
 #[tokio::test]
 #[should_panic(expected = "the bank without the revision is refused")]
 async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {

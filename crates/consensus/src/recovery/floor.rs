@@ -1,4 +1,4 @@
-//! The recovery rule. `docs/replication.md` has its proof.
+//! The recovery rule. `docs/internals/replication.md` has its proof.
 
 use crate::Config;
 use crate::exclusion::Exclusion;

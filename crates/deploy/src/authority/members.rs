@@ -1,4 +1,4 @@
-//! The authority's part in a bank's membership. `docs/revisions.md` says when each change takes effect.
+//! The authority's part in a bank's membership. `docs/operators/revisions.md` says when each change takes effect.
 
 use bulwark_types::{
     ids::BankId,

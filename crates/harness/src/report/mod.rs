@@ -50,7 +50,7 @@ struct RoleUsage {
     max_cpu_cores: Option<f64>,
 }
 
-/// The report; `docs/benchmarking.md` defines each member.
+/// The report; `docs/reference/benchmarking.md` defines each member.
 #[derive(Debug, Serialize)]
 pub(crate) struct Report {
     format_version: u32,

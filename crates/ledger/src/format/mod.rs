@@ -1,7 +1,7 @@
 //! The stored formats of commands, snapshots and terminal entries: a version byte, then postcard.
 //!
 //! Each version has its own types, so no change of a domain type reaches the disk unnoticed.
-//! Every version is read, and the newest is written. `docs/formats.md` says how to change a format.
+//! Every version is read, and the newest is written. `docs/reference/formats.md` says how to change a format.
 
 mod convert;
 mod v1;

@@ -170,7 +170,7 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_recovery() {
     );
 }
 
-/// A contributor charges a unit for each recovery ID. See `journal/bug-one-unit-buys-two-verdicts.md`.
+/// A contributor charges a unit for each recovery ID. See `journal/bugs/one-unit-buys-two-verdicts.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_job_is_admitted_again_only_with_votes_for_the_new_recovery_id() {
     let client = Client::create().await;

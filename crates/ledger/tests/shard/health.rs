@@ -75,7 +75,7 @@ async fn leadership_moves_to_a_replica_that_every_client_reaches() {
     }
 }
 
-/// See `journal/bug-unreachable-leader-keeps-leading.md`.
+/// See `journal/bugs/unreachable-leader-keeps-leading.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "HANG8: a leader that one of two agents cannot reach still leads")]
 async fn leadership_moves_after_every_new_cut_of_one_client() {

@@ -14,7 +14,7 @@ const QUERY_REMOVED_MESSAGE: &str = "the agent copies a whole relation, and runs
     (2) Create the view bulwark_control, with loan_id, as_of, row_count and the three amounts. \
     (3) Remove query, amount_unit, probes, lag_query, max_standby_lag_seconds, allow_sum_within_loan, allow_distinct_by_loan and allow_opaque_sources, and add expected_mean_cents. \
     (4) Run the SQL that `bulwark book print-sql` prints; \
-    for a standby or a copy, set mode = \"snapshots\" and max_age_seconds instead. docs/postgresql.md has an example";
+    for a standby or a copy, set mode = \"snapshots\" and max_age_seconds instead. docs/banks/postgresql.md has an example";
 
 /// The settings of a PostgreSQL position source.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub struct PostgresqlConfig {
     pub allow_credit_balances: bool,
     /// States that no ID has passed through a numeric type, so that no check fails for a row under its ID
     /// without zeros or rounded. It is off by default because such a row would hide debt; set it if IDs are
-    /// text from booking to export (journal/bug-numeric-type-hides-debt.md).
+    /// text from booking to export (journal/bugs/numeric-type-hides-debt.md).
     #[serde(default)]
     pub has_exact_ids: bool,
     /// Columns with the ID of a further borrower, who owes the row's amounts in full.

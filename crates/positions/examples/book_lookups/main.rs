@@ -1,5 +1,5 @@
-//! Measures a position source with a large book: load time, memory and lookups. See `docs/csv-books.md`
-//! and `docs/postgresql.md`.
+//! Measures a position source with a large book: load time, memory and lookups. See `docs/banks/csv-books.md`
+//! and `docs/banks/postgresql.md`.
 
 mod csv;
 mod measurement;

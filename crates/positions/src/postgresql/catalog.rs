@@ -138,7 +138,7 @@ impl Relation {
         let rows = (connection.query_rows(NAME_QUERY, &[name]).await)
             .with_context(|| format!("{setting} = {name:?}"))?;
         let row = rows.first().with_context(|| {
-            format!("the relation {name} does not exist; create it as docs/postgresql.md shows, or set {setting}")
+            format!("the relation {name} does not exist; create it as docs/banks/postgresql.md shows, or set {setting}")
         })?;
         Ok(Self {
             oid: row.try_get(0)?,

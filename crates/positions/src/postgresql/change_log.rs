@@ -129,7 +129,7 @@ impl<'a> ChangeLog<'a> {
     /// Returns a note for each table without a key.
     pub fn list_notes(&self) -> Vec<String> {
         (self.tables.iter().filter(|(_, keys)| keys.is_empty()))
-            .map(|(table, _)| format!("each change of {table} makes the agent copy the whole relation, since not every use of it is joined to loan_id by equal columns; if it changes often, see docs/postgresql.md#keys"))
+            .map(|(table, _)| format!("each change of {table} makes the agent copy the whole relation, since not every use of it is joined to loan_id by equal columns; if it changes often, see docs/banks/postgresql.md#keys"))
             .collect()
     }
 

@@ -266,7 +266,7 @@ fn periodic_snapshots_refuse_no_bookings_and_prune_the_log() {
     server.wait_until_true("SELECT next_horizon > '0' FROM bulwark.change_log_state");
 }
 
-/// The limit in docs/postgresql.md: the server answers for a row that its index lacks as for a deleted row.
+/// The limit in docs/banks/postgresql.md: the server answers for a row that its index lacks as for a deleted row.
 #[test]
 fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
     let server = Server::start();

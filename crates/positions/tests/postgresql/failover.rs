@@ -47,7 +47,7 @@ fn standby_that_is_promoted_beside_its_primary_is_not_used() {
         .assert_balance(APPLICANT, NEW_DEBT);
 }
 
-/// The limit in docs/postgresql.md: until the primary answers again, the drill equals a failover.
+/// The limit in docs/banks/postgresql.md: until the primary answers again, the drill equals a failover.
 #[test]
 fn primary_that_ran_unreachable_throughout_a_promotion_is_not_ignored() {
     let (primary, promoted, _, source) = start_pair();

@@ -287,7 +287,7 @@ fn function_that_hides_rows_needs_independent_totals() {
     source.assert_balance(DEBTOR, DEBT);
 }
 
-/// The limits in docs/postgresql.md. Each fault leaves the database as a bank's right bookings do.
+/// The limits in docs/banks/postgresql.md. Each fault leaves the database as a bank's right bookings do.
 #[test]
 fn faults_that_the_totals_share_equal_right_books() {
     let server = Server::start();

@@ -1,4 +1,4 @@
-//! The rules of `docs/consortium-checks.md`.
+//! The rules of `docs/concepts/consortium-checks.md`.
 
 use bulwark_messages::{agent_api::ContributionFailureReason as Reason, batch_api::RowFailure};
 use bulwark_sequencer::{AgentStatus, RowError};

@@ -1,4 +1,4 @@
-//! Backups, and declared recoveries that interrupt other faults. The steps are those of `docs/recovery.md`.
+//! Backups, and declared recoveries that interrupt other faults. The steps are those of `docs/operators/recovery.md`.
 
 use std::sync::Arc;
 

@@ -27,7 +27,7 @@ type Mask = Vec<CharacterSet>;
 /// A `borrower_id_format` has no equivalent schemes.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "borrower_id_format.pattern {0}. Replace borrower_id_format with templates, as in [settings.borrower_id_schemes] id.templates = [\"9{{9}}\", \"999-99-9999\"]. 9 is a digit, A a letter, X either, and #{{1,8}} a number of 1 to 8 digits whose leading zeros do not count. Declare one scheme for each kind of borrower, and only the full form of an ID that also has a short one. See docs/borrower-ids.md"
+    "borrower_id_format.pattern {0}. Replace borrower_id_format with templates, as in [settings.borrower_id_schemes] id.templates = [\"9{{9}}\", \"999-99-9999\"]. 9 is a digit, A a letter, X either, and #{{1,8}} a number of 1 to 8 digits whose leading zeros do not count. Declare one scheme for each kind of borrower, and only the full form of an ID that also has a short one. See docs/banks/borrower-ids.md"
 )]
 pub struct ConversionError(String);
 

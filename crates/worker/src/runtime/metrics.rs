@@ -1,4 +1,4 @@
-//! The worker's Prometheus metrics. `docs/workers.md` lists them.
+//! The worker's Prometheus metrics. `docs/internals/workers.md` lists them.
 
 use metrics::{counter, gauge};
 

@@ -1,4 +1,4 @@
-//! The commands of `docs/recovery.md`, for the cluster in a directory.
+//! The commands of `docs/operators/recovery.md`, for the cluster in a directory.
 
 use std::path::Path;
 

@@ -1,30 +1,0 @@
-# HANG29: on a lossy network, a lossier member keeps its seat
-
-**Found by** a model's measurements.
-
-**Symptom.** With 1% loss everywhere and 5% more at one member of each group, an earlier release ran out of triples on real processes, and 72% of the offered
-jobs were on time. That run was not repeated. In the simulator, such a member still generates triples after the time in which it should be replaced.
-
-**Cause.** A late seat is evicted only once a batch is overdue, and this member's link carries nearly its group's load, so its queue grows slowly. With seed 0, the three
-members were evicted after 4.0, 4.4 and 5.4 s, and the test allows 4.5 s.
-
-**Fix.** None was built. In the first seconds, that seat's waits are about twice the quorum's, as are those of healthy seats on
-[uniformly full links](bug-slow-worker-links-expire-jobs.md). A lower threshold would evict those too.
-
-**A second form: an empty stock.** After an unrelated change of the workers' polls moved the random draws, seed 0 evicted the member within the limit, and failed later with a refused job.
-The offers in group 2's reports show why. Its full stock is about 3,900 blocks.
-
-| Time, s | Event | Offered blocks |
-|---|---|---|
-| 12.5 | Member 3 starts to lose 5% more | 3,552 |
-| 16.9 | It is evicted, after 4.46 s | 2,128 |
-| 17 to 22 | With a guest, 8 to 10 batches are in flight, and the stock does not refill | 1,908 to 2,000 |
-| 22.5 | The healthy member 1 is evicted | 1,008 |
-| 23 to 36 | With two guests, up to 16 batches are in flight. Only members 0, 2 and 4 hold their blocks. | 1,128 to 1,364 |
-| 37.0 | The healthy member 2 is evicted, and a slow member counts as no holder | 140, then 0 |
-| 38.6 | The first refusal, 10 s after the extra loss has ended | 0 |
-
-At 1% loss and 20 ms, the modelled congestion windows carry 56 Mbit/s between two workers, which a committee with guests fills at 25 jobs/s. So the late eviction uses up
-45% of the stock for good, and the two false ones are [C15](bug-slow-worker-links-expire-jobs.md). The polls have no part in it.
-
-**Test.** `lossier_members_of_a_lossy_network_are_replaced_and_return` in `crates/simulator/tests/slow.rs` is expected to fail with a violation of P8, in either form.
