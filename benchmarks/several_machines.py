@@ -24,26 +24,27 @@ GROUPS_PER_SHARD = 20
 SEED_OPTION = "--seed=7"
 FIRST_PORT = 7000
 FIRST_WEBHOOK_PORT = 6900
-# After the last arrival, the load processes wait for callbacks and read the accounts.
-DRAIN_SECONDS = 12
 
 
 def list_banks(host_index: int, agent_host_count: int) -> range:
     return range(host_index, BANK_COUNT if host_index < agent_host_count else 0, agent_host_count)
 
 
-def list_processes(group_count: int, agent_host_count: int) -> list[tuple[int, str, str]]:
+def list_processes(
+    group_count: int, agent_host_count: int, agents_per_bank: int
+) -> list[tuple[int, str, str]]:
     """Returns each process's host index, name and further lines of the plan."""
     processes = [
         (
             host_index,
-            f"bank:bank-{bank:02}",
+            f"bank:bank-{bank:02}" + (f":{agent_index}" if agent_index else ""),
             'agent.positions = { source = "csv", path = "book.csv", require_totals = false }\n'
             f'agent.callback_url = "http://127.0.0.1:{FIRST_WEBHOOK_PORT + host_index}/{{bank}}"\n'
             "agent.query_budget.max_query_count = 4294967295",
         )
         for host_index in range(agent_host_count)
         for bank in list_banks(host_index, agent_host_count)
+        for agent_index in range(agents_per_bank)
     ]
     shards = range(-(-group_count // GROUPS_PER_SHARD))
     others = [(f"ledger:{shard}:{index}", "") for shard in shards for index in range(REPLICA_COUNT)]
@@ -58,7 +59,8 @@ def prepare_cluster(options: argparse.Namespace) -> None:
     directory: Path = options.directory
     directory.mkdir(parents=True)
     shutil.copy(options.binary, directory / "bulwark")
-    processes = list_processes(options.groups, options.agent_hosts)
+    layout = options.groups, options.agent_hosts, options.agents_per_bank
+    processes = list_processes(*layout)
     plan = "[settings]\nrequire_consortium_wide = false\n"
     plan += 'borrower_id_format = { pattern = "borrower-[0-9]{6}" }\n'
     for index, (host_index, name, lines) in enumerate(processes):
@@ -72,17 +74,20 @@ def prepare_cluster(options: argparse.Namespace) -> None:
     ):
         subprocess.run(["./bulwark", *arguments], cwd=directory, check=True)
     for book in (directory / "positions").glob("*.csv"):
-        book.rename(directory / "cluster" / book.stem / "book.csv")
-    (directory / "layout.json").write_text(json.dumps([options.groups, options.agent_hosts]))
+        for agent_directory in (directory / "cluster").glob(f"{book.stem}*"):
+            shutil.copy(book, agent_directory / "book.csv")
+    shutil.rmtree(directory / "positions")
+    (directory / "layout.json").write_text(json.dumps(layout))
 
 
 def run_host(options: argparse.Namespace) -> None:
     binary, cluster_directory = options.directory / "bulwark", options.directory / "cluster"
-    group_count, agent_host_count = json.loads((options.directory / "layout.json").read_text())
+    layout = json.loads((options.directory / "layout.json").read_text())
+    _, agent_host_count, _ = layout
     options.output_directory.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
         state_directory = stack.enter_context(tempfile.TemporaryDirectory())
-        for host_index, name, _ in list_processes(group_count, agent_host_count):
+        for host_index, name, _ in list_processes(*layout):
             if host_index == options.host_index:
                 stem = name.removeprefix("bank:").replace(":", "-")
                 copy = Path(state_directory, stem)
@@ -96,7 +101,7 @@ def run_host(options: argparse.Namespace) -> None:
                 command = [binary, "node", config_option]
                 process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
                 stack.callback(process.kill)
-        end_time = options.start_at + options.duration + DRAIN_SECONDS
+        end_time = options.start_at + options.duration + options.drain_seconds
         if banks := list_banks(options.host_index, agent_host_count):
             command = [binary, "bench", f"--cluster={cluster_directory / 'cluster.json'}"]
             command += [SEED_OPTION, f"--start-at={options.start_at}", *options.bench_options]
@@ -118,12 +123,19 @@ def main() -> None:
     prepare.add_argument("--host-template", required=True, help="such as host-{}.example")
     prepare.add_argument("--groups", type=int, default=GROUPS_PER_SHARD)
     prepare.add_argument("--agent-hosts", type=int, default=6)
+    prepare.add_argument("--agents-per-bank", type=int, default=1)
     run = commands.add_parser("run")
     run.set_defaults(function=run_host)
     run.add_argument("--directory", type=Path, required=True, help="a copy of that of `prepare`")
     run.add_argument("--host-index", type=int, required=True)
     run.add_argument("--start-at", type=int, required=True, help="Unix time, at least 15 s ahead")
     run.add_argument("--duration", type=int, default=20)
+    run.add_argument(
+        "--drain-seconds",
+        type=int,
+        default=12,
+        help="time after the last arrival in which the load processes check their results",
+    )
     run.add_argument("--output-directory", type=Path, required=True)
     run.add_argument("bench_options", nargs="+", help="such as: -- --rate=500 --consortium-wide")
     options = parser.parse_args()
