@@ -29,7 +29,7 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 | The log checks each vote's epoch | The leader's view can be 20 ms old. It checks too, so that it asks a sibling at once. |
 | A restart with the same file needs no join | That closes the gap. An agent publishes its file's sequence number to every shard, at once if it has not within a second, so any one shard recognizes an older copy. |
 | A decline is never written to a shard | An agent that lacks it reads the job. It does so before its first vote, or a lone retry could be declined for a rival's declined claim. |
-| A sibling that misses a decline is not fenced | It counts the claim for up to 2 s more, which an independent test saw once. A fence at that moment would tell the replicas the verdict. |
+| A sibling that misses an outcome is fenced, for either verdict | A fence for declines alone would tell the replicas the verdict. See `bugs/hold-outlasts-its-end.md`. |
 | A change is a self-contained entry under another key, in every shard, and expires at midnight | Only approved claims are funded, so a link to the claim would reveal a verdict. One shard suffices for the answer, so an outage stops no funding. |
 | A claim has a random ID beside its job's | Two agents can derive one job ID in the same millisecond. A refusal of one must not release the other's claim. |
 | A fence starts with a read of all shards | A fence in only some shards stops the sibling until the last shard returns, and gains nothing. |
@@ -60,7 +60,7 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 
 On an idle 32-core host, with 16 groups and all 60 banks, a hold on every check lowered the capacity from 1,533 to 1,426 checks/s, or 7%, in one run of a2239db9. The agents took 5.0 CPU-ms instead of 3.8.
 That is one sync of the file and one read of the job's outcome for each hold. In three pairs of clusters that ran at once on a busy host (10 banks, 100 checks/s), a hold added 0.95 to 1.3 CPU-ms at the agents and 0.5 to 1.3 at the ledger.
-The effect on p99 was below that host's noise. By construction, a sole agent adds one sync, and siblings add one round trip before the submission and one before a decline is shown.
+The effect on p99 was below that host's noise. By construction, a sole agent adds one sync, and siblings add one round trip before the submission and one before a result is shown.
 
 ## Tests
 

@@ -347,7 +347,7 @@ async fn deliver_callback(
         tracing::error!(job_id = %document.job_id, "dropping the callback of a job whose root secret is lost");
         return Ok(());
     }
-    agent.settle_claims(&document).await;
+    agent.settle_claims(std::slice::from_ref(&document)).await;
     webhook.post_document(agent, &document).await
 }
 

@@ -51,12 +51,10 @@ fn write_content(path: &Path, write: FileWrite) -> io::Result<()> {
 }
 
 impl Agent {
-    /// Releases the claims of a job that `document` shows as not approved. Call it before a desk gets `document`.
-    pub async fn settle_claims(&self, document: &JobDocument) {
-        (self
-            .holds
-            .settle_job(self, document.job_id, get_outcome(document)))
-        .await;
+    /// Releases the claims of the jobs that `documents` show as not approved. Call it before a desk gets them.
+    pub async fn settle_claims(&self, documents: &[JobDocument]) {
+        let outcomes = (documents.iter()).map(|document| (document.job_id, get_outcome(document)));
+        self.holds.settle_jobs(self, Vec::from_iter(outcomes)).await;
     }
 }
 
@@ -83,6 +81,10 @@ impl Host for Agent {
     fn has_lost_secret_of(&self, time: Timestamp) -> bool {
         (self.get_topology().banks.get(&self.bank))
             .is_some_and(|entry| entry.may_have_lost_secret(time))
+    }
+
+    fn get_agent_count(&self) -> u8 {
+        self.get_topology().get_agent_count(self.bank)
     }
 
     fn create_rng(&self) -> impl CryptoRng {

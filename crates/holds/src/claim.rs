@@ -17,7 +17,7 @@ pub(crate) const NEVER: Timestamp = Timestamp(u64::MAX);
 /// Cents, in the order of a position's amounts.
 pub type Amounts = [u64; 3];
 
-/// Identifies a claim. Two submissions can have one job ID.
+/// Identifies a claim. Two submissions of one request with one deadline have one job ID.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClaimId {
     pub(crate) job_id: JobId,

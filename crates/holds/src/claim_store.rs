@@ -106,6 +106,8 @@ pub(crate) struct ClaimStore {
     removal_times: BTreeSet<(Timestamp, ClaimId)>,
     unsettled_ids: BTreeSet<ClaimId>,
     funded_ids: BTreeSet<ClaimId>,
+    /// The claims whose outcomes this process has taken to the siblings.
+    published_ids: BTreeSet<ClaimId>,
 }
 
 impl ClaimStore {
@@ -127,9 +129,23 @@ impl ClaimStore {
         set_presence(&mut self.removal_times, key, is_present);
     }
 
-    /// Returns false if the store has `claim` in its state or a later one.
+    /// Returns false if the store has `claim` in its state or a later one, or a change that replaces it.
+    ///
+    /// A change replaces the other claims of its job. They have the same request, and the change's agent may
+    /// lack one, or know that it was refused while a sibling takes it for the approved one.
     pub fn merge_claim(&mut self, claim: &Arc<Claim>) -> bool {
         if (self.get_claim(claim.id)).is_some_and(|known| known.state >= claim.state) {
+            return false;
+        }
+        let is_replaceable = |claim: &Claim| !claim.is_changed() && !claim.is_released();
+        if claim.is_changed() {
+            let others = (self.list_job_claims(claim.id.job_id)).filter(|c| is_replaceable(c));
+            for id in Vec::from_iter(others.map(|other| other.id)) {
+                self.remove_claim(id);
+            }
+        } else if is_replaceable(claim)
+            && (self.list_job_claims(claim.id.job_id)).any(|other| other.is_changed())
+        {
             return false;
         }
         if let Some(former) = self.claims.insert(claim.id, claim.clone()) {
@@ -139,10 +155,25 @@ impl ClaimStore {
         true
     }
 
+    fn remove_claim(&mut self, id: ClaimId) {
+        let claim = self.claims.remove(&id).expect("an index has the claim");
+        self.set_indexed(&claim, false);
+        self.published_ids.remove(&id);
+    }
+
     pub fn remove_ended_claims(&mut self, time: Timestamp) {
         while let Some(&(_, id)) = self.removal_times.first().filter(|entry| entry.0 < time) {
-            let claim = self.claims.remove(&id).expect("an index has the claim");
-            self.set_indexed(&claim, false);
+            self.remove_claim(id);
+        }
+    }
+
+    pub fn is_published(&self, id: ClaimId) -> bool {
+        self.published_ids.contains(&id)
+    }
+
+    pub fn mark_published(&mut self, id: ClaimId) {
+        if self.claims.contains_key(&id) {
+            self.published_ids.insert(id);
         }
     }
 

@@ -38,6 +38,9 @@ pub trait Host {
     /// Returns whether the authority has declared the loss of a secret that was in use at ledger time `time`.
     fn has_lost_secret_of(&self, time: Timestamp) -> bool;
 
+    /// Returns how many agents the bank has.
+    fn get_agent_count(&self) -> u8;
+
     /// Returns a generator whose output is independent of every earlier one's.
     fn create_rng(&self) -> impl CryptoRng;
 

@@ -1,6 +1,7 @@
 //! The state that an agent's requests and background tasks share, and the read that a vote needs.
 
 mod maintenance;
+mod outcomes;
 mod replication;
 mod requests;
 mod shard_sync;
@@ -13,7 +14,7 @@ use std::{
 use bulwark_types::{
     borrower_id::{IdSchemes, PositionQuery},
     hold_table::{HoldCursor, ShardHistory},
-    ids::{JobId, ShardId},
+    ids::ShardId,
     keys::RootSecret,
     time::Timestamp,
 };
@@ -63,8 +64,6 @@ struct State {
     /// How many writes of the file have begun.
     write_count: u64,
     write_error: Option<String>,
-    /// The jobs whose claims are being released at the siblings.
-    releasing_jobs: BTreeSet<JobId>,
     /// The epoch in which the outcomes of all claims were last looked up.
     settled_epoch: Option<u64>,
 }
@@ -130,7 +129,6 @@ impl HoldKeeper {
             unwritten_claims: Vec::new(),
             write_count: 0,
             write_error: None,
-            releasing_jobs: BTreeSet::new(),
             settled_epoch: None,
         };
         Self {

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-/// How often an agent reads each shard, looks up unknown outcomes and booked loans, and writes its file.
+/// How often an agent reads each shard, looks up booked loans, and writes its file.
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// An outcome that an agent has lacked for one or two of these intervals is looked up in each.
+pub const LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
 /// A shard that takes longer counts as down, until it answers.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A sibling that takes longer to store a claim is fenced.
@@ -29,6 +31,8 @@ const _: () = {
         FENCE_TIMEOUT.as_millis() + 2 * SILENCE_TIMEOUT.as_millis()
             < REPLICATION_TIMEOUT.as_millis()
     );
+    // A sibling that cannot be fenced reads an outcome before its desk gets it.
+    assert!(2 * LOOKUP_INTERVAL.as_millis() < REPLICATION_TIMEOUT.as_millis());
     // A vote outlasts the start of an agent during a shard's outage.
     assert!(SILENCE_TIMEOUT.as_millis() < CATCH_UP_TIMEOUT.as_millis());
 };

@@ -88,6 +88,8 @@ pub struct HoldPage {
     pub is_last: bool,
     /// No job with an earlier deadline is admitted after this state.
     pub time: Timestamp,
+    /// The final histories of the retired shards whose entries this state of the table has.
+    pub imported_histories: Vec<ShardHistory>,
     /// False if the table is too full for the request's entries.
     pub has_stored_entries: bool,
     /// Bit `i` is set if the heartbeats of the bank's agent `i` are late or absent.
@@ -200,6 +202,7 @@ impl HoldTable {
             },
             is_last: false,
             time,
+            imported_histories: Vec::new(),
             has_stored_entries: (request.entries.iter())
                 .all(|entry| self.supersedes_entry(entry, time)),
             late_agent_mask: 0,

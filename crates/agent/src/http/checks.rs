@@ -136,7 +136,7 @@ pub async fn submit_check(
     .log_if_slow(&agent, || Some(agent.route_key(key).ok()?.submission_id));
     let document = build_key_document(&agent, &result?)?;
     let location = [(header::LOCATION, format!("/v1/checks/{}", document.job_id))];
-    agent.settle_claims(&document).await;
+    agent.settle_claims(std::slice::from_ref(&document)).await;
     Ok((StatusCode::ACCEPTED, location, Json(document)))
 }
 
@@ -288,7 +288,7 @@ pub async fn get_check(
         None => ledger.fail_if_down(ledger.get_job(job_id, 0)).await?,
     };
     let document = build_found_document(&agent, record)?;
-    agent.settle_claims(&document).await;
+    agent.settle_claims(std::slice::from_ref(&document)).await;
     Ok(Json(document))
 }
 

@@ -136,8 +136,10 @@ pub async fn list_checks(
             .find_job_by_key(resolve_key(&agent, &key).await?)
             .await?;
         let document = record.map(|record| build_key_document(&agent, &record));
+        let jobs = Vec::from_iter(document.transpose()?);
+        agent.settle_claims(&jobs).await;
         return Ok(Json(JobPage {
-            jobs: Vec::from_iter(document.transpose()?),
+            jobs,
             next_cursor: Cursor::default().to_string(),
             has_more: false,
             missing_shards: None,
@@ -171,8 +173,10 @@ pub async fn list_checks(
             LedgerError::HistoryChanged => Problem::new(ProblemCode::HistoryChanged, error),
             error => error.into(),
         })?;
+    let jobs = build_documents(&agent, &page)?;
+    agent.settle_claims(&jobs).await;
     Ok(Json(JobPage {
-        jobs: build_documents(&agent, &page)?,
+        jobs,
         next_cursor: page.next_cursor.to_string(),
         has_more: page.has_more,
         missing_shards: allow_partial.then_some(page.missing_shards),

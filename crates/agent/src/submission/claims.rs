@@ -98,7 +98,7 @@ impl Submission {
                 Err(_) => true,
             };
             if !may_be_admitted && !has_copy_in_flight {
-                agent.holds.withdraw_claim(agent, claim_id).await;
+                agent.holds.release_refused_claim(agent, claim_id).await;
             }
             if !matches!(answer, Ok(CheckAnswer::Rejected(_)))
                 || !agent.holds.is_claim_outdated(shard.id, &write).await

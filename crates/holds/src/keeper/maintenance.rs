@@ -10,7 +10,7 @@ use super::HoldKeeper;
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
-    timing::{FENCE_TIMEOUT, JOIN_INTERVAL, SYNC_INTERVAL},
+    timing::{FENCE_TIMEOUT, JOIN_INTERVAL, LOOKUP_INTERVAL, SYNC_INTERVAL},
 };
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 128;
@@ -41,10 +41,9 @@ impl HoldKeeper {
         let is_final = {
             let state = self.state.lock();
             let recovery_id = state.membership.get_recovery_id(claim.shard);
-            // Otherwise the shard's table shows whether the job was admitted.
+            // Otherwise the table of the shard or its heir shows whether the job was admitted.
             let may_be_forgotten = claim.state == ClaimState::Admitted
-                || recovery_id.is_some_and(|id| id != claim.recovery_id)
-                || state.membership.is_retired(claim.shard);
+                || recovery_id.is_some_and(|id| id != claim.recovery_id);
             may_be_forgotten && claim.deadline < state.get_time(host)
         };
         let state = match host.fetch_outcome(claim.id.job_id, 0).await {
@@ -64,8 +63,6 @@ impl HoldKeeper {
             let state = &mut *self.state.lock();
             let time = state.get_time(host);
             state.store.remove_ended_claims(time);
-            // A cancelled request leaves its job there.
-            (state.releasing_jobs).retain(|&id| state.store.list_job_claims(id).next().is_some());
             let claims =
                 (state.store.list_unsettled_claims()).filter(|claim| is_selected(claim.id));
             let silent_shards = BTreeSet::from_iter(state.membership.list_silent_shards());
@@ -91,7 +88,7 @@ impl HoldKeeper {
             let new_epoch = self.wait_until(|state| {
                 (state.membership.get_epoch()).filter(|&epoch| state.settled_epoch != Some(epoch))
             });
-            let new_epoch = timeout(SYNC_INTERVAL, new_epoch).await.ok();
+            let new_epoch = timeout(LOOKUP_INTERVAL, new_epoch).await.ok();
             if new_epoch.is_some() {
                 self.request_write();
             }

@@ -123,7 +123,7 @@ impl HoldKeeper {
         claims.iter().for_each(|claim| state.merge_claim(claim));
     }
 
-    /// Returns once the sibling with `index` has `message` on disk, or its `epoch` is fenced.
+    /// Returns once the sibling with `index` has confirmed `message`, or its `epoch` is fenced.
     async fn cover_sibling(&self, host: &impl Host, index: u8, epoch: u64, message: Bytes) {
         let has_fenced = || self.state.lock().membership.has_fenced(index, epoch);
         if has_fenced() {
@@ -159,6 +159,17 @@ impl HoldKeeper {
             () = confirmation => {}
             () = fence => {}
         }
+    }
+
+    /// Returns once the sibling with `index` has `claims` in memory, or its `epoch` is fenced.
+    pub(super) async fn inform_sibling(
+        &self,
+        host: &impl Host,
+        index: u8,
+        epoch: u64,
+        claims: &[Arc<Claim>],
+    ) {
+        (self.cover_sibling(host, index, epoch, encode_message(claims, false))).await
     }
 
     /// Takes `claims`, which are in memory, to every agent that is not fenced. Returns the epochs that they cover.

@@ -14,7 +14,7 @@ use super::{HoldError, HoldKeeper, State};
 use crate::{
     cipher::build_entry,
     claim::{Amounts, Claim, ClaimId, ClaimState, Funding, Hold},
-    host::{Host, JobOutcome},
+    host::Host,
 };
 
 /// The hold of one submission.
@@ -103,65 +103,16 @@ impl HoldKeeper {
         }
     }
 
-    /// Releases a claim whose submission is not admitted, and has no copy in flight.
-    pub async fn withdraw_claim(&self, host: &impl Host, id: ClaimId) {
+    /// Releases a claim that is never submitted. A sibling that misses this has the proof after the deadline.
+    async fn withdraw_claim(&self, host: &impl Host, id: ClaimId) {
         let claim = self.state.lock().store.get_claim(id).cloned();
         let claims = Vec::from_iter(claim.map(|claim| claim.with_state(ClaimState::Withdrawn)));
         self.merge_claims(&claims);
         self.announce_claims(host, &claims).await;
     }
 
-    /// Waits for the end of the admitted job `job_id`, and records its outcome.
-    pub async fn follow_job(&self, host: &impl Host, job_id: JobId, wait_ms: u32) {
-        if let Some(outcome) = host.fetch_outcome(job_id, wait_ms).await {
-            let claims = self.record_outcome(host, job_id, outcome).await;
-            self.announce_claims(host, &claims).await;
-        }
-    }
-
-    /// Returns once no agent that answers counts a claim of `job_id` that `outcome` releases. So a desk that
-    /// has seen a decline can apply elsewhere at once.
-    pub async fn settle_job(&self, host: &impl Host, job_id: JobId, outcome: JobOutcome) {
-        self.record_outcome(host, job_id, outcome).await;
-    }
-
-    /// Returns the claims that the siblings have yet to be told of.
-    async fn record_outcome(
-        &self,
-        host: &impl Host,
-        job_id: JobId,
-        outcome: JobOutcome,
-    ) -> Vec<Arc<Claim>> {
-        let new_state = match outcome {
-            JobOutcome::Approved => ClaimState::Approved,
-            JobOutcome::Declined => ClaimState::Declined,
-            JobOutcome::Live | JobOutcome::Unknown => return Vec::new(),
-        };
-        let claims = {
-            let state = &mut *self.state.lock();
-            let is_releasing = state.releasing_jobs.contains(&job_id);
-            let claims = Vec::from_iter(
-                (state.store.list_job_claims(job_id))
-                    .filter(|claim| match outcome {
-                        JobOutcome::Approved => !claim.is_released() && !claim.is_changed(),
-                        _ => claim.state < new_state || is_releasing,
-                    })
-                    .map(|claim| claim.with_state(new_state.clone())),
-            );
-            claims.iter().for_each(|claim| state.merge_claim(claim));
-            if outcome == JobOutcome::Approved || claims.is_empty() {
-                return claims;
-            }
-            state.releasing_jobs.insert(job_id);
-            claims
-        };
-        self.announce_claims(host, &claims).await;
-        self.state.lock().releasing_jobs.remove(&job_id);
-        Vec::new()
-    }
-
     /// Returns once any shard of the join has stored `entries`, and this agent knows that shard's register.
-    async fn write_to_any_shard(
+    pub(super) async fn write_to_any_shard(
         &self,
         host: &impl Host,
         entries: Vec<HoldEntry>,

@@ -82,6 +82,21 @@ impl State {
                 .map(|claim| claim.with_state(ClaimState::Withdrawn)),
         );
         (withdrawn_claims.iter()).for_each(|claim| self.merge_claim(claim));
+        if page.is_last {
+            (page.imported_histories.iter()).for_each(|&history| self.apply_import(history));
+        }
+    }
+
+    /// Settles the claims that were submitted to a retired shard, once the agent has read its final table, which
+    /// is of the history `recovery_id`. Only the outcome of its job can release a claim of an earlier history.
+    fn apply_import(&mut self, (shard, recovery_id): (ShardId, u64)) {
+        let claims = (self.store.list_unsettled_claims())
+            .filter(|claim| claim.state == ClaimState::Submitted && claim.shard == shard)
+            .map(|claim| match claim.recovery_id == recovery_id {
+                true => claim.with_state(ClaimState::Withdrawn),
+                false => claim.with_state(ClaimState::Admitted),
+            });
+        (Vec::from_iter(claims).iter()).for_each(|claim| self.merge_claim(claim));
     }
 }
 

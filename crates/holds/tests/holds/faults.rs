@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use bulwark_holds::{
-    HoldError,
-    JobOutcome::{Approved, Declined},
-};
+use bulwark_holds::{HoldError, JobOutcome::Approved};
 use bulwark_types::{ids::ShardId, keys::RootSecret};
 
 use crate::support::*;
@@ -248,27 +245,5 @@ fn agent_that_has_not_heard_of_its_fence_gets_no_vote_in_an_added_shard() {
         world.cut_links.borrow_mut().clear();
         sleep_ms(5000).await;
         assert_eq!(second.count_cents(1).await, Some(700));
-    })
-}
-
-#[test]
-fn sibling_that_misses_a_decline_reads_it_before_the_deadline_and_is_not_fenced() {
-    run_world(0, 2, 1, async |world| {
-        let [first, second] = [0, 1].map(|index| world.get_process(index));
-        let submission = first.place_claim(build_request("h-1", 700)).await.unwrap();
-        assert!(world.admit_job(&submission));
-        (world.cut_links.borrow_mut()).insert((Node::Agent(0), Node::Agent(1)));
-        world.end_job(&submission, Declined);
-        first
-            .keeper
-            .settle_job(&first, submission.job_id, Declined)
-            .await;
-        assert_eq!(first.count_cents(0).await, Some(0));
-        sleep_ms(2000).await;
-        assert_eq!(second.count_cents(0).await, Some(0));
-        assert_eq!(
-            world.shards.borrow()[0].table.register.agents[1].min_epoch,
-            0
-        );
     })
 }

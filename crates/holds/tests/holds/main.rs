@@ -5,4 +5,5 @@
 mod counting;
 mod faults;
 mod model;
+mod releases;
 mod support;

@@ -15,7 +15,6 @@ const BORROWER_IDS: [&str; 4] = ["b-1", "b-2", "b-3", "b-4"];
 /// Events are ordered by their ticks.
 #[derive(Clone, Default)]
 struct ClaimHistory {
-    shard: u16,
     borrower_index: usize,
     /// The claim does not expire before this time.
     min_expiry: Timestamp,
@@ -77,7 +76,6 @@ impl Model {
         let (borrower_index, ttl_ms) = (world.draw_below(4), [5000, HOUR_MS][world.draw_below(2)]);
         let shard = self.draw_shard();
         self.history.borrow_mut().claims.push(ClaimHistory {
-            shard,
             borrower_index,
             min_expiry: world.get_time().add_ms(ttl_ms),
             ..ClaimHistory::default()
@@ -116,7 +114,7 @@ impl Model {
         if job.await.unwrap() {
             keeper.follow_job(&process, job_id, 0).await;
         } else if world.draw_below(2) == 0 {
-            keeper.withdraw_claim(&process, claim_id).await;
+            keeper.release_refused_claim(&process, claim_id).await;
             keeper.is_claim_outdated(shard, &write).await;
         }
     }
@@ -260,13 +258,8 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
             let (ended_at, mut history) = (model.take_tick(), model.history.borrow_mut());
             for &index in &counted_indexes {
                 let claim = &history.claims[index as usize];
-                // A retired shard no longer proves that it has not admitted a job.
-                let is_unknown = !claim.is_admitted
-                    && world.shards.borrow()[usize::from(claim.shard)]
-                        .heir
-                        .is_some();
                 assert!(
-                    claim.is_approved || is_unknown,
+                    claim.is_approved,
                     "seed {seed}: claim {index} is never released"
                 );
             }

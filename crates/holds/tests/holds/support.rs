@@ -254,11 +254,18 @@ pub struct Process {
 
 impl Process {
     pub async fn place_claim(&self, request: Request<'_>) -> Result<Submission, HoldError> {
-        let (job_id, time) = (JobId(self.create_rng().random()), self.world.get_time());
-        let (job_id, deadline) = (
-            job_id.with_shard(ShardId(request.shard)),
-            time.add_ms(TIMEOUT_MS),
-        );
+        let job_id = JobId(self.create_rng().random()).with_shard(ShardId(request.shard));
+        let deadline = self.world.get_time().add_ms(TIMEOUT_MS);
+        self.place_job_claim(request, job_id, deadline).await
+    }
+
+    pub async fn place_job_claim(
+        &self,
+        request: Request<'_>,
+        job_id: JobId,
+        deadline: Timestamp,
+    ) -> Result<Submission, HoldError> {
+        let time = deadline.subtract_ms(TIMEOUT_MS);
         let claim = NewClaim {
             hold_id: request.hold_id.into(),
             borrower_ids: (request.borrower_ids.iter().map(|&id| id.into())).collect(),
@@ -358,6 +365,10 @@ impl Host for Process {
         self.world.has_lost_secret.get()
     }
 
+    fn get_agent_count(&self) -> u8 {
+        self.world.agents.borrow().len() as u8
+    }
+
     fn create_rng(&self) -> impl CryptoRng {
         ChaCha8Rng::from_rng(&mut *self.world.rng.borrow_mut())
     }
@@ -373,6 +384,10 @@ impl Host for Process {
                 world.find_process(index).is_none() || !world.can_reach(index, Node::Shard(id.0))
             };
             let late_agent_mask = indexes.filter(is_late).map(|index| 1 << index).sum();
+            let imported_histories = ((0..).zip(world.shards.borrow().iter()))
+                .filter(|(_, shard)| shard.heir == Some(id))
+                .map(|(id, shard)| (ShardId(id), shard.recovery_id))
+                .collect();
             let (shard, time) = (
                 &mut world.shards.borrow_mut()[usize::from(id.0)],
                 world.get_time(),
@@ -382,6 +397,7 @@ impl Host for Process {
             (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time));
             Some(HoldPage {
                 late_agent_mask,
+                imported_histories,
                 ..shard.table.read_page(&request, shard.recovery_id, time)
             })
         };

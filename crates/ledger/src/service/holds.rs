@@ -51,11 +51,11 @@ impl Ledger {
         self.require_unsealed()?;
         let mut page = {
             let state = &self.shared.core.lock().state;
-            (state.get_hold_table(bank)).read_page(
-                &request,
-                state.get_recovery_id(),
-                state.get_time(),
-            )
+            let table = state.get_hold_table(bank);
+            HoldPage {
+                imported_histories: state.list_imported_histories().collect(),
+                ..table.read_page(&request, state.get_recovery_id(), state.get_time())
+            }
         };
         let (topology, now) = ((self.get_view)().topology, Instant::now());
         let mut probes = self.lock_probes();

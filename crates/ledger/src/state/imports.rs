@@ -167,6 +167,11 @@ impl LedgerState {
         (self.list_complete_histories()).map(|(_, history)| history.origin)
     }
 
+    /// Like [`Self::list_imported_shards`], with their recovery IDs. An abandoned import has a new one.
+    pub fn list_imported_histories(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        (self.list_complete_histories()).map(|(_, history)| (history.origin, history.recovery_id))
+    }
+
     /// Iterates over the imports, complete or not.
     pub fn list_import_statuses(&self) -> impl Iterator<Item = (ShardId, ImportStatus)> {
         self.imports.histories.values().map(|history| {

@@ -1,0 +1,103 @@
+//! Ends a claim with its submission or its job, at every agent that can vote.
+//!
+//! Invariant: a desk learns of a refusal or an outcome only once each sibling has it or is fenced, or
+//! [`REPLICATION_TIMEOUT`] has passed. An approval takes the same steps as a decline, so that neither a fence nor
+//! a delay tells the replicas the verdict.
+
+use std::sync::Arc;
+
+use bulwark_types::{hold_table::MAX_WRITTEN_ENTRY_COUNT, ids::JobId};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::HoldKeeper;
+use crate::{
+    claim::{Claim, ClaimId, ClaimState},
+    host::{Host, JobOutcome},
+    timing::REPLICATION_TIMEOUT,
+};
+
+impl HoldKeeper {
+    /// Releases a claim whose submission is refused, and has no copy in flight.
+    pub async fn release_refused_claim(&self, host: &impl Host, id: ClaimId) {
+        let Some(claim) = self.state.lock().store.get_claim(id).cloned() else {
+            return;
+        };
+        let claims = [claim.with_state(ClaimState::Withdrawn)];
+        self.merge_claims(&claims);
+        // No shard shows the refusal before the deadline, so it must outlast a restart.
+        self.replicate_claims(host, &claims).await.ok();
+    }
+
+    /// Waits for the end of the admitted job `job_id`, and records its outcome.
+    pub async fn follow_job(&self, host: &impl Host, job_id: JobId, wait_ms: u32) {
+        if let Some(outcome) = host.fetch_outcome(job_id, wait_ms).await {
+            self.settle_jobs(host, [(job_id, outcome)]).await;
+        }
+    }
+
+    /// Returns once no vote counts a claim that one of `outcomes` releases. So a desk that has seen a decline
+    /// can apply elsewhere at once.
+    pub async fn settle_jobs(
+        &self,
+        host: &impl Host,
+        outcomes: impl IntoIterator<Item = (JobId, JobOutcome)>,
+    ) {
+        let mut claims = Vec::new();
+        for (job_id, outcome) in outcomes {
+            let new_state = match outcome {
+                JobOutcome::Approved => ClaimState::Approved,
+                JobOutcome::Declined => ClaimState::Declined,
+                JobOutcome::Live | JobOutcome::Unknown => continue,
+            };
+            let store = &self.state.lock().store;
+            let job_claims = (store.list_job_claims(job_id))
+                .filter(|claim| !claim.is_changed() && !store.is_published(claim.id));
+            claims.extend(job_claims.map(|claim| match claim.is_released() {
+                true => claim.clone(),
+                false => claim.with_state(new_state.clone()),
+            }));
+        }
+        if claims.is_empty() {
+            return;
+        }
+        self.merge_claims(&claims);
+        // While a shard is down, no sibling can be fenced. One that reaches the job's shard reads it meanwhile.
+        drop(timeout(REPLICATION_TIMEOUT, self.publish_claims(host, &claims)).await);
+        let store = &mut self.state.lock().store;
+        (claims.iter()).for_each(|claim| store.mark_published(claim.id));
+    }
+
+    /// Returns once each sibling has `claims`, or must look up their jobs before its next admitted vote.
+    async fn publish_claims(&self, host: &impl Host, claims: &[Arc<Claim>]) {
+        loop {
+            let (epochs, siblings) = {
+                let membership = &self.state.lock().membership;
+                let siblings = Vec::from_iter(membership.list_siblings());
+                (membership.get_known_epochs(), siblings)
+            };
+            for claims in claims.chunks(MAX_WRITTEN_ENTRY_COUNT) {
+                let mut calls = Vec::new();
+                for &index in &siblings {
+                    let epoch = epochs[usize::from(index)];
+                    calls.push(self.inform_sibling(host, index, epoch, claims));
+                }
+                join_all(calls).await;
+            }
+            let unfenced_count = {
+                let membership = &self.state.lock().membership;
+                (siblings
+                    .iter()
+                    .filter(|&&index| !membership.is_fenced(index)))
+                .count()
+            };
+            // A join that this read does not show looks up the jobs after their end.
+            if unfenced_count + 1 < usize::from(host.get_agent_count()) {
+                self.write_to_any_shard(host, Vec::new()).await.ok();
+            }
+            if self.state.lock().membership.get_known_epochs() == epochs {
+                return;
+            }
+        }
+    }
+}

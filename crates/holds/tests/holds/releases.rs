@@ -1,0 +1,182 @@
+//! No vote counts a claim after its desk has seen its end.
+
+use std::rc::Rc;
+
+use bulwark_holds::{
+    HoldError,
+    JobOutcome::{self, Approved, Declined},
+};
+use bulwark_types::ids::ShardId;
+
+use crate::support::*;
+
+fn cut_agents(world: &World) {
+    (world.cut_links.borrow_mut()).insert((Node::Agent(0), Node::Agent(1)));
+}
+
+async fn show_outcome(process: &Process, submission: &Submission, outcome: JobOutcome) {
+    process.world.end_job(submission, outcome);
+    let outcomes = [(submission.job_id, outcome)];
+    process.keeper.settle_jobs(process, outcomes).await;
+}
+
+/// Approves a job with its second claim. Agent 1 never hears that the first was refused.
+async fn approve_second_claim(world: &Rc<World>) {
+    let (first, request) = (world.get_process(0), build_request("h-1", 700));
+    let refused = first.place_claim(request).await.unwrap();
+    cut_agents(world);
+    (first.keeper.release_refused_claim(&first, refused.claim_id)).await;
+    let admitted = (first.place_job_claim(request, refused.job_id, refused.deadline)).await;
+    let admitted = admitted.unwrap();
+    assert!(world.admit_job(&admitted));
+    world.end_job(&admitted, Approved);
+    show_outcome(&world.get_process(1), &admitted, Approved).await;
+    world.cut_links.borrow_mut().clear();
+    sleep_ms(10_000).await;
+    assert_eq!(world.get_process(1).count_cents(0).await, Some(700));
+}
+
+#[test]
+fn deletion_ends_a_refused_claim_that_a_sibling_took_for_the_approved_one() {
+    run_world(0, 2, 1, async |world| {
+        approve_second_claim(world).await;
+        let first = world.get_process(0);
+        first
+            .keeper
+            .delete_hold(&first, "h-1", false)
+            .await
+            .unwrap();
+        for _ in 0..2 {
+            let second = world.get_process(1);
+            assert_eq!(second.count_cents(0).await, Some(0));
+            assert!(second.keeper.get_hold(&second, "h-1").await == Err(HoldError::NotFound));
+            sleep_ms(2000).await;
+            world.restart_agent(1);
+        }
+    })
+}
+
+#[test]
+fn booking_ends_a_refused_claim_that_a_sibling_took_for_the_approved_one() {
+    run_world(0, 2, 1, async |world| {
+        approve_second_claim(world).await;
+        let [first, second] = [0, 1].map(|index| world.get_process(index));
+        first.keeper.fund_hold(&first, "h-1", None).await.unwrap();
+        assert_eq!(second.count_cents(0).await, Some(700));
+        world.booked_loans.borrow_mut().insert("h-1".into());
+        assert_eq!(second.count_cents(0).await, Some(0));
+    })
+}
+
+/// Returns what a sole agent counts after the retirement of the shard of two submissions without an answer.
+/// The one of 20 cents is admitted, and retention has removed its job.
+fn count_after_retirement(prepare_shard: impl FnOnce(&mut TestShard)) -> Option<u64> {
+    run_world(0, 1, 2, async |world| {
+        let (process, mut submissions) = (world.get_process(0), Vec::new());
+        for (hold_id, cents) in [("lost", 700), ("admitted", 20)] {
+            let request = Request {
+                shard: 1,
+                ..build_request(hold_id, cents)
+            };
+            submissions.push(process.place_claim(request).await.unwrap());
+        }
+        world.crash_agent(0);
+        assert!(world.admit_job(&submissions[1]));
+        world.shards.borrow_mut()[1].jobs.clear();
+        prepare_shard(&mut world.shards.borrow_mut()[1]);
+        world.retire_shard(1, 0);
+        sleep_ms(10_000).await;
+        world.restart_agent(0);
+        world.get_process(0).keeper.add_shards([ShardId(0)]);
+        sleep_ms(5000).await;
+        world.get_process(0).count_cents(0).await
+    })
+}
+
+#[test]
+fn heir_proves_that_a_retired_shard_has_not_admitted_a_claim() {
+    assert_eq!(count_after_retirement(|_| {}), Some(20));
+}
+
+#[test]
+fn heir_of_a_recovered_shard_proves_nothing() {
+    let lose_table = |shard: &mut TestShard| {
+        *shard = TestShard {
+            recovery_id: 7,
+            ..TestShard::default()
+        }
+    };
+    assert_eq!(count_after_retirement(lose_table), Some(720));
+}
+
+#[test]
+fn sibling_that_misses_an_outcome_is_fenced_alike_for_both_verdicts() {
+    let observations = [(Approved, 700), (Declined, 0)].map(|(outcome, expected_cents)| {
+        run_world(0, 2, 2, async |world| {
+            let [first, second] = [0, 1].map(|index| world.get_process(index));
+            let submission = first.place_claim(build_request("h-1", 700)).await.unwrap();
+            assert!(world.admit_job(&submission));
+            cut_agents(world);
+            show_outcome(&first, &submission, outcome).await;
+            let shown_at = world.get_time();
+            assert_eq!(second.count_cents(1).await, None);
+            assert_eq!(first.count_cents(1).await, Some(expected_cents));
+            let tables = Vec::from_iter((world.shards.borrow().iter()).map(|s| s.table.clone()));
+            world.cut_links.borrow_mut().clear();
+            sleep_ms(5000).await;
+            assert_eq!(second.count_cents(1).await, Some(expected_cents));
+            (shown_at, tables)
+        })
+    });
+    assert_eq!(observations[0], observations[1]);
+}
+
+#[test]
+fn sibling_that_cannot_be_fenced_reads_a_decline_before_it_is_shown() {
+    for delay_ms in (0..1000).step_by(100) {
+        run_world(0, 2, 2, async |world| {
+            let [first, second] = [0, 1].map(|index| world.get_process(index));
+            sleep_ms(delay_ms).await;
+            let submission = first.place_claim(build_request("h-1", 700)).await.unwrap();
+            assert!(world.admit_job(&submission));
+            cut_agents(world);
+            world.set_shard_down(1, true);
+            show_outcome(&first, &submission, Declined).await;
+            assert_eq!(second.count_cents(0).await, Some(0), "{delay_ms}");
+        })
+    }
+}
+
+#[test]
+fn sibling_that_has_joined_unnoticed_gets_a_decline_before_it_is_shown() {
+    for delay_ms in (0..1000).step_by(100) {
+        run_world(0, 2, 1, async |world| {
+            let first = world.get_process(0);
+            world.crash_agent(1);
+            let submission = first.place_claim(build_request("h-1", 700)).await.unwrap();
+            assert!(world.admit_job(&submission));
+            sleep_ms(delay_ms).await;
+            world.restart_agent(1);
+            let second = world.get_process(1);
+            assert_eq!(second.count_cents(0).await, Some(700));
+            show_outcome(&first, &submission, Declined).await;
+            assert_eq!(second.count_cents(0).await, Some(0), "{delay_ms}");
+        })
+    }
+}
+
+#[test]
+fn sibling_that_misses_a_refusal_does_not_count_its_claim() {
+    run_world(0, 2, 1, async |world| {
+        let [first, second] = [0, 1].map(|index| world.get_process(index));
+        let submission = first.place_claim(build_request("h-1", 700)).await.unwrap();
+        cut_agents(world);
+        (first
+            .keeper
+            .release_refused_claim(&first, submission.claim_id))
+        .await;
+        assert_eq!(second.count_cents(0).await, None);
+        world.restart_agent(0);
+        assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+    })
+}
