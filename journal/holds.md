@@ -19,7 +19,7 @@ It needed a second version of six stored types. It had one known gap: a sole age
 
 ## What is built
 
-**The shards always have every admitted claim, and an agent's file is a cache that it may trust.** That removes the exchange of logs between siblings: a sibling gets a plain "store this" call, and
+**The shards always have every admitted claim, and an agent's file is a cache.** That removes the exchange of logs between siblings: a sibling gets a plain "store this" call, and
 whatever it misses, it reads from the shards when it joins. The journal is untouched. The argument is at the top of `crates/holds/src/membership.rs`.
 
 | Decision | Why |
@@ -27,10 +27,10 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 | Two numbers for each agent, `epoch` and `min_epoch`, which only grow | Writes commute, so there is no compare-and-swap and no retry, and any agent can carry a register to a shard that missed a write. A fence refuses no claim in flight. |
 | The claim travels in the submission, and commits with the admission | No round trip. The table is then also the proof that a submission was never admitted, whatever the retention of jobs. |
 | The log checks each vote's epoch | The leader's view can be 20 ms old. It checks too, so that it asks a sibling at once. |
-| A restart with the same file needs no join | That closes the gap. An agent publishes its file's sequence number to every shard, at once if it has not within a second, so any one shard recognizes an older copy. |
+| A restart during an outage reads all shards but one | That closes the gap, since each claim is in two. The file was trusted at first, which [missed holds](bugs/single-copy-misses-hold.md). |
 | A decline is never written to a shard | An agent that lacks it reads the job. It does so before its first vote, or a lone retry could be declined for a rival's declined claim. |
 | A sibling that misses an outcome is fenced, for either verdict | A fence for declines alone would tell the replicas the verdict. See `bugs/hold-outlasts-its-end.md`. |
-| A change is a self-contained entry under another key, in every shard, and expires at midnight | Only approved claims are funded, so a link to the claim would reveal a verdict. One shard suffices for the answer, so an outage stops no funding. |
+| A change is a self-contained entry under another key, in every shard, and expires at midnight | Only approved claims are funded, so a link to the claim would reveal a verdict. Two shards suffice for the answer, or one of two, so an outage stops no funding. |
 | A claim has a random ID beside its job's | Two agents can derive one job ID in the same millisecond. A refusal of one must not release the other's claim. |
 | A fence starts with a read of all shards | A fence in only some shards stops the sibling until the last shard returns, and gains nothing. |
 | A fenced agent joins only if it reaches each sibling that runs | Otherwise two partitioned agents fence each other for every hold. |
@@ -52,7 +52,7 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 ## Wrong guesses
 
 - One number for each agent, odd while fenced, and "a shard that has fenced an agent need not check that a claim covers it". A fence in only that shard would let the agent vote elsewhere without the claim.
-- A counter of the file's writes as its sequence number. An older copy that stores a few claims before any shard answers, and restarts, would pass. It now rises only while the agent is known to have every claim.
+- A counter of the file's writes as its sequence number. An older copy that stores a few claims before any shard answers, and restarts, would pass. Any sequence number that is published after the claim fails in the end, and it is gone.
 - Checking the epoch in the request instead of the vote. That is sound for races, but only if the leader's view is current.
 - Sharing each table with a snapshot, and copying it at its next change. Copying three B-trees of 900,000 entries took 325 ms on a busy host, and the election timeout is 250 ms. They are persistent trees now.
 

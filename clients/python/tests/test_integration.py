@@ -103,7 +103,12 @@ def scoped_bank(bank: Bank) -> Iterator[Bank]:
 def test_token_reaches_exactly_the_routes_of_its_scope(scoped_bank: Bank) -> None:
     expected_scopes = {
         "checks": {"post /v1/checks", "get /v1/checks/{job_id}", "post /v1/idempotency-keys"},
-        "holds": {"get /v1/holds", "delete /v1/holds/{id}", "post /v1/holds/{id}/fund"},
+        "holds": {
+            "get /v1/holds",
+            "delete /v1/holds/{id}",
+            "post /v1/holds/{id}/fund",
+            "delete /v1/lost-holds",
+        },
         "history": {"get /v1/checks", "get /v1/export", "get /v1/statement", "get /v1/account"},
         "audit": {"post /v1/borrower-digest"},
     }

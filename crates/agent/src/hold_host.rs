@@ -119,7 +119,7 @@ impl Host for Agent {
         }
     }
 
-    async fn call_sibling(&self, index: u8, message: Bytes) -> Option<()> {
+    async fn call_sibling(&self, index: u8, message: Bytes) -> Option<Bytes> {
         let node = NodeId::Agent(AgentId { index, ..self.id });
         let request = wire::encode(&AgentRequest::StoreClaims(message));
         let call = (self.network).call(node, Channel::Agent, request, REPLICATION_TIMEOUT);

@@ -46,6 +46,7 @@ fn build_private_routes() -> ApiRouter {
         .routes(routes!(holds::list_holds))
         .routes(routes!(holds::get_hold, holds::delete_hold))
         .routes(routes!(holds::fund_hold))
+        .routes(routes!(holds::delete_lost_holds))
         .routes(routes!(history::export_checks))
         .routes(routes!(history::get_statement))
         .routes(routes!(consortium::get_account))

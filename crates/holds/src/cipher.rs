@@ -49,16 +49,19 @@ pub fn decrypt_value<T: DeserializeOwned>(secret: &RootSecret, bytes: &[u8]) -> 
     })
 }
 
-/// Returns the entry of `claim` itself, or of its change if it has one. Their keys and times are unlinkable.
+/// Returns the entry of `claim` as its state has it: a copy, the admitted claim or a change. No key or time links
+/// a change to the other two.
 pub fn build_entry(secret: &RootSecret, claim: &Claim, rng: &mut impl CryptoRng) -> HoldEntry {
     let round_up = |time: Timestamp| Timestamp(time.0.next_multiple_of(DAY_MS));
     let (version, expires_at) = match &claim.state {
         ClaimState::Deleted => (1, round_up(claim.get_removal_time())),
         ClaimState::Funded(funding) => (2 + funding.funded_at.0, NEVER),
         ClaimState::Closed(_) => (u64::MAX, round_up(claim.get_removal_time())),
+        ClaimState::Withdrawn => (1, claim.get_removal_time()),
         _ => (0, claim.get_removal_time()),
     };
-    let name = wire::encode(&(claim.id, claim.is_changed()));
+    let is_copy = matches!(claim.state, ClaimState::Submitted | ClaimState::Withdrawn);
+    let name = wire::encode(&(claim.id, claim.is_changed(), is_copy));
     let key = secret.derive_bytes("bulwark v6 hold entry", &name);
     HoldEntry {
         key: std::array::from_fn(|index| key[index]),

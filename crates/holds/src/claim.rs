@@ -1,6 +1,7 @@
 //! One submission's part of a hold. The order of the fields and variants is the stored format.
 //!
-//! Invariant: only a claim's state changes, and only to a later one. So copies merge in any order.
+//! Invariant: a claim's state changes only to a later one, and its `copy_shard` only to `None`.
+//! So copies merge in any order.
 
 use std::sync::Arc;
 
@@ -63,6 +64,8 @@ pub(crate) struct Claim {
     pub shard: ShardId,
     /// Only this history of `shard` admits the claim.
     pub recovery_id: u64,
+    /// Has the claim before its submission. It becomes `None` if that fails, and every other shard then gets it.
+    pub copy_shard: Option<ShardId>,
     pub deadline: Timestamp,
     pub expires_at: Timestamp,
     pub state: ClaimState,
@@ -72,6 +75,13 @@ impl Claim {
     pub fn with_state(&self, state: ClaimState) -> Arc<Self> {
         Arc::new(Self {
             state,
+            ..self.clone()
+        })
+    }
+
+    pub fn without_copy_shard(&self) -> Arc<Self> {
+        Arc::new(Self {
+            copy_shard: None,
             ..self.clone()
         })
     }

@@ -134,9 +134,17 @@ impl ClaimStore {
     /// A change replaces the other claims of its job. They have the same request, and the change's agent may
     /// lack one, or know that it was refused while a sibling takes it for the approved one.
     pub fn merge_claim(&mut self, claim: &Arc<Claim>) -> bool {
-        if (self.get_claim(claim.id)).is_some_and(|known| known.state >= claim.state) {
-            return false;
-        }
+        let claim = &match self.get_claim(claim.id) {
+            Some(known) if known.copy_shard != claim.copy_shard => {
+                if known.copy_shard.is_none() && known.state >= claim.state {
+                    return false;
+                }
+                let state = (&known.state).max(&claim.state).clone();
+                claim.with_state(state).without_copy_shard()
+            }
+            Some(known) if known.state >= claim.state => return false,
+            _ => claim.clone(),
+        };
         let is_replaceable = |claim: &Claim| !claim.is_changed() && !claim.is_released();
         if claim.is_changed() {
             let others = (self.list_job_claims(claim.id.job_id)).filter(|c| is_replaceable(c));
@@ -183,6 +191,12 @@ impl ClaimStore {
 
     pub fn list_claims(&self) -> impl ExactSizeIterator<Item = &Arc<Claim>> {
         self.claims.values()
+    }
+
+    /// Iterates over the claims whose IDs follow `after`.
+    pub fn list_later_claims(&self, after: Option<ClaimId>) -> impl Iterator<Item = &Arc<Claim>> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        (self.claims.range((start, Bound::Unbounded))).map(|(_, claim)| claim)
     }
 
     pub fn list_unsettled_claims(&self) -> impl Iterator<Item = &Arc<Claim>> {

@@ -1,4 +1,4 @@
-//! An agent's file: checksummed, encrypted frames. It lets the agent restart while a shard is down.
+//! An agent's file: checksummed, encrypted frames. It can be an older copy, so it proves nothing by itself.
 //!
 //! Invariant: every prefix of the frames is a state that the agent has had.
 
@@ -22,7 +22,6 @@ pub(crate) struct Frame {
     pub claims: Vec<Arc<Claim>>,
     pub cursors: BTreeMap<ShardId, HoldCursor>,
     pub join: Option<Join>,
-    pub sequence: u64,
 }
 
 /// One write of the file. Its content is encoded by the thread that writes it.

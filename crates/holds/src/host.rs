@@ -54,7 +54,7 @@ pub trait Host {
     async fn fetch_outcome(&self, job_id: JobId, wait_ms: u32) -> Option<JobOutcome>;
 
     /// Returns the result of [`crate::HoldKeeper::answer_sibling`] at the bank's agent with `agent_index`.
-    async fn call_sibling(&self, agent_index: u8, message: Bytes) -> Option<()>;
+    async fn call_sibling(&self, agent_index: u8, message: Bytes) -> Option<Bytes>;
 
     /// Returns for each of `fundings` whether every book that any check can still use has its loan.
     async fn find_booked_loans(&self, fundings: &[&Funding]) -> Option<Vec<bool>>;

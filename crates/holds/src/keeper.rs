@@ -1,5 +1,6 @@
 //! The state that an agent's requests and background tasks share, and the read that a vote needs.
 
+mod catch_up;
 mod maintenance;
 mod outcomes;
 mod replication;
@@ -22,14 +23,18 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
 pub use self::requests::NewClaim;
+use self::shard_sync::list_stored_forms;
 use crate::{
-    claim::{Claim, ClaimId},
+    claim::{Claim, ClaimId, ClaimState},
     claim_store::{ClaimStore, HeldClaims},
     file::decode_file,
     host::Host,
     membership::Membership,
     timing::{CATCH_UP_TIMEOUT, REPLICATION_TIMEOUT},
 };
+
+const LOSS_ADVICE: &str =
+    "add the bank's pending and funded loans to its book, and call DELETE /v1/lost-holds";
 
 /// Why a request about holds has failed. No message has a borrower or an amount.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -43,7 +48,17 @@ pub enum HoldError {
     CatchingUp,
     #[error("this agent may lack holds, and cannot read those of shard {0}")]
     SilentShard(ShardId),
-    #[error("no shard has answered, or each one's table of holds is full")]
+    #[error(
+        "shard {0} has been recovered, and the bank's agent with index {1}, which does not answer, may have holds that it lacks; start that agent, or {LOSS_ADVICE}"
+    )]
+    SilentSibling(ShardId, u8),
+    #[error(
+        "shard {0} has been recovered, and no agent has the holds that it may lack; {LOSS_ADVICE}"
+    )]
+    LostByRecovery(ShardId),
+    #[error("some of the bank's holds are under a lost root secret; {LOSS_ADVICE}")]
+    LostSecret,
+    #[error("too few shards have answered, or their tables of holds are full")]
     NoShard,
     #[error("the hold has not reached this agent's disk within {REPLICATION_TIMEOUT:?}")]
     NotWritten,
@@ -66,16 +81,32 @@ struct State {
     write_error: Option<String>,
     /// The epoch in which the outcomes of all claims were last looked up.
     settled_epoch: Option<u64>,
+    /// The recovered histories that are restored once their outboxes are empty.
+    restoring_histories: BTreeSet<ShardHistory>,
+    /// Why a recovered history cannot be restored.
+    restoration_error: Option<HoldError>,
+    /// The recovered histories whose lost claims the bank has given up.
+    abandoned_histories: BTreeSet<ShardHistory>,
+    /// The shards with entries under a lost root secret, and a ledger time that follows those.
+    unreadable_shards: BTreeMap<ShardId, Timestamp>,
 }
 
 impl State {
     fn merge_claim(&mut self, claim: &Arc<Claim>) {
+        let former_copy_shard = (self.store.get_claim(claim.id)).map(|known| known.copy_shard);
         if !self.store.merge_claim(claim) {
             return;
         }
+        let claim = self.store.get_claim(claim.id).expect("it has been merged");
         self.unwritten_claims.push(claim.clone());
-        if claim.is_changed() {
-            (self.outboxes.values_mut()).for_each(|(_, ids)| _ = ids.insert(claim.id));
+        let is_new = former_copy_shard != Some(claim.copy_shard);
+        // A write after an outcome would reveal the verdict.
+        if is_new || claim.is_changed() || claim.state == ClaimState::Withdrawn {
+            for (&shard, (recovery_id, ids)) in &mut self.outboxes {
+                if !list_stored_forms(claim, (shard, *recovery_id), &self.membership).is_empty() {
+                    ids.insert(claim.id);
+                }
+            }
         }
     }
 
@@ -84,16 +115,27 @@ impl State {
         (self.membership.get_epoch()).filter(|&epoch| self.settled_epoch == Some(epoch))
     }
 
+    /// Returns the loss that only the bank can resolve.
+    fn find_loss(&self) -> Option<HoldError> {
+        let secret_error = (!self.unreadable_shards.is_empty()).then_some(HoldError::LostSecret);
+        secret_error.or(self.restoration_error)
+    }
+
+    /// Returns whether waiting for the agent to catch up is of no use.
+    fn is_blocked(&self) -> bool {
+        self.membership.is_join_blocked() || self.find_loss().is_some()
+    }
+
     fn describe_catch_up(&self) -> HoldError {
         let shard = self.membership.list_silent_shards().next();
-        shard.map_or(HoldError::CatchingUp, HoldError::SilentShard)
+        (self.find_loss()).unwrap_or(shard.map_or(HoldError::CatchingUp, HoldError::SilentShard))
     }
 
     /// Returns why the agent cannot contribute or take holds.
     fn describe_fault(&self) -> Option<String> {
-        match self.get_epoch() {
-            None => Some(self.describe_catch_up().to_string()),
-            Some(_) => self.write_error.clone(),
+        match (self.get_epoch(), self.find_loss()) {
+            (Some(_), None) => self.write_error.clone(),
+            _ => Some(self.describe_catch_up().to_string()),
         }
     }
 
@@ -123,13 +165,17 @@ impl HoldKeeper {
         (file.claims.iter()).for_each(|claim| _ = store.merge_claim(claim));
         let state = State {
             store,
-            membership: Membership::new(agent_index, file.join, file.sequence),
+            membership: Membership::new(agent_index, file.join),
             cursors: file.cursors,
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),
             write_count: 0,
             write_error: None,
             settled_epoch: None,
+            restoring_histories: BTreeSet::new(),
+            restoration_error: None,
+            abandoned_histories: BTreeSet::new(),
+            unreadable_shards: BTreeMap::new(),
         };
         Self {
             agent_index,
@@ -151,6 +197,9 @@ impl HoldKeeper {
             self.sync_shards_forever(host),
             self.write_file_forever(host),
             self.join_forever(host),
+            self.announce_joins_forever(host),
+            self.resume_forever(host),
+            self.restore_shards_forever(host),
             self.settle_claims_forever(host),
             self.close_booked_claims_forever(host),
         );
@@ -159,8 +208,7 @@ impl HoldKeeper {
     /// Waits until the agent has caught up, or a fence or a silent shard delays that. Returns its fault.
     pub async fn wait_for_start(&self) -> Option<String> {
         self.wait_until(|state| {
-            let membership = &state.membership;
-            let is_delayed = membership.is_fenced(self.agent_index) || membership.is_join_blocked();
+            let is_delayed = state.membership.is_fenced(self.agent_index) || state.is_blocked();
             (state.get_epoch().is_some() || is_delayed).then(|| state.describe_fault())
         })
         .await
@@ -199,7 +247,7 @@ impl HoldKeeper {
     ) -> Result<T, HoldError> {
         let output = self.wait_until(|state| match state.get_epoch() {
             Some(epoch) => find_output(state, epoch).map(Some),
-            None => state.membership.is_join_blocked().then_some(None),
+            None => state.is_blocked().then_some(None),
         });
         let output = timeout(CATCH_UP_TIMEOUT, output).await;
         (output.ok().flatten()).ok_or_else(|| self.state.lock().describe_catch_up())

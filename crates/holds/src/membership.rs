@@ -9,7 +9,18 @@
 //!
 //! Take a vote of epoch `e` that is read after the claim's check was submitted. If the claim covers `e`, the
 //! agent has it, or the vote is refused. Otherwise the claim's shard admitted it before the join wrote `e`
-//! there, so the join has read it. No step depends on a timeout, and a restart with the same file needs no join.
+//! there, so the join has read it. No step depends on a timeout.
+//!
+//! # No single copy is trusted
+//!
+//! A file or a shard can return to an earlier state without a trace, so each is completed from the other copies.
+//!
+//! - Every start needs a join. While one shard is silent, the file's epoch is **resumed** instead: the agent writes
+//!   the new epoch to all other shards, and reads them and its unfenced siblings. That suffices because each claim
+//!   is in a second shard before its submission. Only if there is no third shard can a claim go without, while the
+//!   second is silent. It is then on the disk of each unfenced agent.
+//! - A recovered shard lacks claims and fences. No join reads it until an agent that has every claim has
+//!   **restored** it.
 //!
 //! "Every shard" is the set in the register. An agent uses an added shard only once a shard of its join has
 //! that addition and no fence. So a concurrent fence or join either sees the addition, or is seen. A shard leaves
@@ -20,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bulwark_types::{
     hold_table::{AgentEpochs, HoldPage, HoldRegister, ShardHistory},
     ids::ShardId,
+    time::Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +41,8 @@ pub struct Join {
     epoch: u64,
     /// Where the agent may vote and store claims.
     histories: BTreeSet<ShardHistory>,
+    /// A retirement can unite a claim's two copies, so only a file that follows it can be resumed.
+    retired_shards: BTreeSet<ShardId>,
 }
 
 /// The newest page that ended a read of a shard.
@@ -36,8 +50,6 @@ struct Answer {
     recovery_id: u64,
     register: HoldRegister,
     request_number: u64,
-    /// Whether its request raised this agent's sequence number, of which one write in each interval is immediate.
-    has_raised_sequence: bool,
 }
 
 #[derive(Default)]
@@ -55,22 +67,22 @@ pub struct Membership {
     next_epoch: Option<u64>,
     /// The merge of the shards' registers.
     known: HoldRegister,
-    /// The fences and the epoch that this agent writes.
+    /// What this agent adds to the register.
     proposed: HoldRegister,
     /// For a sibling's index, the epoch to fence once all shards have answered a request with at least this number.
     requested_fences: BTreeMap<u8, (u64, u64)>,
     shards: BTreeMap<ShardId, Shard>,
     request_count: u64,
-    /// The sequence number of the file.
-    sequence: u64,
-    /// Whether each shard that runs has had the chance to show that the file is an outdated copy.
+    /// Whether this run of the agent has made or resumed `join`.
     is_verified: bool,
+    /// Whether the last attempt to read the siblings' claims for a resumption has succeeded.
+    has_sibling_claims: Option<bool>,
     late_agent_mask: u8,
 }
 
 impl Membership {
-    /// Starts with the `join` and the `sequence` of the file.
-    pub fn new(agent_index: u8, join: Option<Join>, sequence: u64) -> Self {
+    /// Starts with the `join` of the file.
+    pub fn new(agent_index: u8, join: Option<Join>) -> Self {
         let histories = join.iter().flat_map(|join| &join.histories);
         Self {
             agent_index,
@@ -81,8 +93,8 @@ impl Membership {
             proposed: HoldRegister::default(),
             requested_fences: BTreeMap::new(),
             request_count: 0,
-            sequence,
             is_verified: false,
+            has_sibling_claims: None,
             late_agent_mask: 0,
         }
     }
@@ -132,28 +144,50 @@ impl Membership {
         (self.join.as_ref()).is_some_and(|join| join.histories.contains(&history))
     }
 
-    /// Returns the sequence number for a write of claims. It rises only while the file has all of them.
-    pub fn find_next_sequence(&self) -> Option<u64> {
-        let known = self.known.agents[usize::from(self.agent_index)];
-        (self.get_epoch()).map(|_| self.sequence.max(known.sequence) + 1)
+    pub fn get_register(&self) -> &HoldRegister {
+        &self.known
     }
 
-    pub fn get_sequence(&self) -> u64 {
-        self.sequence
+    /// Returns whether a claim or a change may go to one shard alone while the others are silent.
+    pub fn allows_single_copy(&self) -> bool {
+        self.shards.len() <= 2
     }
 
-    pub fn record_durable_sequence(&mut self, sequence: u64) {
-        self.sequence = sequence;
+    /// Returns the next shard after `id` that can store a copy of a claim now.
+    pub fn find_copy_shard(&self, id: ShardId) -> Option<ShardId> {
+        (self.list_joined_shards())
+            .filter(|&other| other != id && !self.shards[&other].is_silent)
+            .min_by_key(|other| other.0.wrapping_sub(id.0))
     }
 
-    /// Returns what each shard must have, apart from this agent's sequence number.
+    /// Iterates over the recovered histories that can lack claims.
+    pub fn list_unrestored_histories(&self) -> impl Iterator<Item = ShardHistory> {
+        self.list_shards().filter_map(|id| {
+            let answer = self.get_answer(id)?;
+            (!answer.is_complete(id)).then_some((id, answer.recovery_id))
+        })
+    }
+
+    pub fn record_restoration(&mut self, history: ShardHistory) {
+        self.proposed.restored_histories.insert(history);
+    }
+
+    /// Returns the ledger time until which entries under a lost root secret are given up.
+    pub fn get_accepted_loss_time(&self) -> Timestamp {
+        (self.known.loss_accepted_at).max(self.proposed.loss_accepted_at)
+    }
+
+    pub fn accept_loss(&mut self, time: Timestamp) {
+        self.proposed.loss_accepted_at = time.max(self.proposed.loss_accepted_at);
+    }
+
+    /// Returns what each shard must have.
     fn build_register(&self) -> HoldRegister {
         let mut register = self.known.clone();
         register.merge_register(&self.proposed);
-        (register.agents.iter_mut()).for_each(|agent| agent.sequence = 0);
         let histories = (self.list_shards()).filter_map(|id| Some((id, self.get_recovery_id(id)?)));
         register.histories.extend(histories);
-        if let Some(join) = self.join.as_ref().filter(|_| self.is_verified) {
+        if let Some(join) = &self.join {
             let own = &mut register.agents[usize::from(self.agent_index)];
             own.epoch = own.epoch.max(join.epoch);
             register.histories.extend(&join.histories);
@@ -161,18 +195,10 @@ impl Membership {
         register
     }
 
-    fn get_own_sequence(&self, register: &HoldRegister) -> u64 {
-        register.agents[usize::from(self.agent_index)].sequence
-    }
-
     /// Returns the number and the register of the next request to a shard.
     pub fn start_request(&mut self) -> (u64, HoldRegister) {
         self.request_count += 1;
-        let mut register = self.build_register();
-        if self.get_epoch().is_some() {
-            register.agents[usize::from(self.agent_index)].sequence = self.sequence;
-        }
-        (self.request_count, register)
+        (self.request_count, self.build_register())
     }
 
     /// Makes shard `id` need another request. Returns a number for [`Self::has_answered`].
@@ -193,21 +219,14 @@ impl Membership {
             return true;
         };
         shard.answer.as_ref().is_none_or(|answer| {
-            let has_new_sequence = self.get_epoch().is_some()
-                && self.get_own_sequence(&answer.register) < self.sequence;
             answer.request_number < shard.min_request_number
                 || !answer.register.includes_register(&self.build_register())
-                || (has_new_sequence && !answer.has_raised_sequence)
         })
     }
 
     /// Records the `register` of any response.
     pub fn record_register(&mut self, register: &HoldRegister) {
         let own = register.agents[usize::from(self.agent_index)];
-        let is_outdated = |join: &mut Join| own.epoch > join.epoch || own.sequence > self.sequence;
-        if !self.is_verified && self.join.take_if(is_outdated).is_some() {
-            tracing::warn!("the file of the holds is older than a shard's register shows");
-        }
         self.known.merge_register(register);
         (register.histories.iter()).for_each(|&(id, _)| self.add_shard(id));
         (self.shards).retain(|id, _| !register.retired_shards.contains(id));
@@ -221,9 +240,6 @@ impl Membership {
     pub fn record_page(&mut self, id: ShardId, request_number: u64, page: &HoldPage) {
         self.record_register(&page.register);
         self.late_agent_mask = page.late_agent_mask;
-        let has_raised_sequence = self.get_answer(id).is_some_and(|answer| {
-            self.get_own_sequence(&answer.register) < self.get_own_sequence(&page.register)
-        });
         let Some(shard) = self.shards.get_mut(&id) else {
             return;
         };
@@ -233,7 +249,6 @@ impl Membership {
                 recovery_id: page.cursor.recovery_id,
                 register: page.register.clone(),
                 request_number,
-                has_raised_sequence,
             });
         }
         self.apply_answers();
@@ -258,22 +273,29 @@ impl Membership {
     }
 
     fn apply_answers(&mut self) {
-        let (own_index, mut shards) = (usize::from(self.agent_index), self.shards.values());
-        let is_informed = |id| self.join.as_ref().is_none_or(|join| join.has_shard(id));
-        let has_evidence =
-            (self.list_shards()).any(|id| is_informed(id) && self.get_answer(id).is_some());
-        self.is_verified |=
-            has_evidence && shards.all(|shard| shard.answer.is_some() || shard.is_silent);
-        if let Some(epoch) = self.next_epoch
-            && self.have_all_shards(|register| register.agents[own_index].epoch >= epoch)
-        {
-            tracing::info!(epoch, "this agent has all of the bank's holds");
-            let histories = self.known.histories.clone();
-            (self.join, self.next_epoch) = (Some(Join { epoch, histories }), None);
+        if let Some(epoch) = self.next_epoch {
+            let own_index = usize::from(self.agent_index);
+            let has_epoch = |register: &HoldRegister| register.agents[own_index].epoch >= epoch;
+            let is_done = |shard: &Shard| {
+                shard.is_silent || (shard.answer.iter()).any(|answer| has_epoch(&answer.register))
+            };
+            if self.have_all_shards(has_epoch) && self.list_unrestored_histories().next().is_none()
+            {
+                tracing::info!(epoch, "this agent has all of the bank's holds");
+                self.join = Some(Join {
+                    epoch,
+                    histories: self.known.histories.clone(),
+                    retired_shards: BTreeSet::new(),
+                });
+                (self.next_epoch, self.is_verified) = (None, true);
+            } else if self.can_resume() && self.has_sibling_claims == Some(true) {
+                self.is_verified = self.shards.values().all(is_done);
+            }
         }
         let added = Vec::from_iter(self.list_shards().filter_map(|id| self.find_addition(id)));
-        if let Some(join) = &mut self.join {
+        if let Some(join) = self.join.as_mut().filter(|_| self.is_verified) {
             join.histories.extend(added);
+            join.retired_shards.extend(&self.known.retired_shards);
         }
         for (index, (epoch, number)) in std::mem::take(&mut self.requested_fences) {
             if self.list_shards().all(|id| self.has_answered(id, number)) {
@@ -291,38 +313,78 @@ impl Membership {
         let (epoch, join, answer) = (self.get_epoch()?, self.join.as_ref()?, self.get_answer(id)?);
         let history = (id, answer.recovery_id);
         let has_history = |answer: &Answer| answer.register.histories.contains(&history);
-        let others = || self.list_joined_shards().filter(|&other| other != id);
-        let has_witness = others().any(|other| self.get_answer(other).is_some_and(has_history));
-        // After the loss of several shards, the first one to be recovered must not wait for the others.
-        let is_first_recovered =
-            join.has_shard(id) && others().all(|other| self.shards[&other].is_silent);
+        // Only a history that the agent has joined is sure to have any fence of its epoch.
+        let has_witness = self.list_shards().any(|other| {
+            (self.get_answer(other)).is_some_and(|answer| {
+                join.histories.contains(&(other, answer.recovery_id)) && has_history(answer)
+            })
+        });
+        let is_restored =
+            join.has_shard(id) && answer.register.restored_histories.contains(&history);
         (!join.histories.contains(&history)
             && has_history(answer)
             && answer.register.agents[usize::from(self.agent_index)].epoch >= epoch
-            && (has_witness || is_first_recovered))
+            && (has_witness || is_restored))
             .then_some(history)
+    }
+
+    /// Returns whether some shard has answered, and each other one has too or is silent.
+    fn has_heard_shards(&self) -> bool {
+        self.shards.values().any(|shard| shard.answer.is_some())
+            && (self.shards.values()).all(|shard| shard.answer.is_some() || shard.is_silent)
     }
 
     /// Returns whether the agent needs a join, has none in progress, and reaches every shard.
     pub fn can_start_join(&self) -> bool {
-        let is_answering = |shard: &Shard| shard.answer.is_some() && !shard.is_silent;
-        self.is_verified
+        self.has_heard_shards()
             && self.get_epoch().or(self.next_epoch).is_none()
-            && self.shards.values().all(is_answering)
+            && self.list_silent_shards().next().is_none()
+            && self.list_unrestored_histories().next().is_none()
+    }
+
+    /// Returns whether the file's epoch can be resumed, once the agent has its siblings' claims.
+    pub fn can_resume(&self) -> bool {
+        let is_current = |join: &Join| {
+            self.known.admits_vote(self.agent_index, join.epoch)
+                && self.known.histories.is_subset(&join.histories)
+                && self.known.retired_shards.is_subset(&join.retired_shards)
+        };
+        !self.is_verified
+            && self.has_heard_shards()
+            && self.list_silent_shards().count() == 1
+            && self.shards.len() > 1
+            && self.join.as_ref().is_some_and(is_current)
     }
 
     /// Returns whether the agent needs a join, which must wait for a silent shard.
     pub fn is_join_blocked(&self) -> bool {
-        self.is_verified && self.get_epoch().is_none() && self.list_silent_shards().next().is_some()
+        self.has_heard_shards()
+            && self.get_epoch().is_none()
+            && self.list_silent_shards().next().is_some()
+            && (!self.can_resume() || self.has_sibling_claims == Some(false))
     }
 
-    pub fn start_join(&mut self) {
+    /// The ledger `time` keeps the epoch above one that only a silent or a lost shard has seen.
+    fn propose_epoch(&mut self, time: Timestamp) {
+        let own = self.build_register().agents[usize::from(self.agent_index)];
+        let epoch = own.min_epoch.max(own.epoch + 1).max(time.0);
+        self.proposed.agents[usize::from(self.agent_index)].epoch = epoch;
+        self.next_epoch = Some(epoch);
+    }
+
+    pub fn start_join(&mut self, time: Timestamp) {
         if self.can_start_join() {
-            let own = self.build_register().agents[usize::from(self.agent_index)];
-            let epoch = own.min_epoch.max(own.epoch + 1);
-            self.proposed.agents[usize::from(self.agent_index)].epoch = epoch;
-            self.next_epoch = Some(epoch);
+            self.propose_epoch(time);
         }
+    }
+
+    /// Continues a resumption after an attempt to read the claims of all unfenced siblings.
+    pub fn resume_join(&mut self, has_sibling_claims: bool, time: Timestamp) {
+        self.has_sibling_claims = Some(has_sibling_claims);
+        if has_sibling_claims && self.can_resume() && self.next_epoch.is_none() {
+            self.propose_epoch(time);
+        }
+        self.apply_answers();
     }
 
     pub fn is_fenced(&self, index: u8) -> bool {
@@ -373,7 +435,19 @@ impl Membership {
     }
 }
 
+impl Answer {
+    /// Returns whether shard `id` has lost no claim.
+    fn is_complete(&self, id: ShardId) -> bool {
+        self.recovery_id == 0
+            || (self.register.restored_histories).contains(&(id, self.recovery_id))
+    }
+}
+
 impl Join {
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch
+    }
+
     fn has_shard(&self, id: ShardId) -> bool {
         (self.histories.range((id, 0)..=(id, u64::MAX)).next()).is_some()
     }

@@ -35,7 +35,7 @@ pub fn get_required_scope(method: &Method, path: &str) -> Option<Scope> {
     match path.split('/').nth(2).unwrap_or_default() {
         "banks" | "policies" | "cluster" => None,
         "borrower-digest" => Some(Scope::Audit),
-        "holds" => Some(Scope::Holds),
+        "holds" | "lost-holds" => Some(Scope::Holds),
         "checks" if path == "/v1/checks" && method != Method::POST => Some(Scope::History),
         "checks" | "idempotency-keys" => Some(Scope::Checks),
         _ => Some(Scope::History),

@@ -217,3 +217,20 @@ pub async fn delete_hold(
     (agent.holds.delete_hold(&*agent, &id, parameters.force)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
+
+/// Gives up the holds that a lost root secret or a shard's recovery may have destroyed.
+///
+/// Until then the bank does not contribute. Add their loans to the book first. Without a loss, nothing changes.
+#[utoipa::path(
+    delete,
+    path = "/v1/lost-holds",
+    tag = "holds",
+    responses(
+        (status = 204, description = "This agent contributes, with the holds that it can read."),
+        (status = 503, description = "The agent has yet to catch up. Retry."),
+    )
+)]
+pub async fn delete_lost_holds(State(agent): State<Arc<Agent>>) -> Result<StatusCode, Problem> {
+    agent.holds.accept_loss().await?;
+    Ok(StatusCode::NO_CONTENT)
+}

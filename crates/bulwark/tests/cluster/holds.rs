@@ -14,8 +14,9 @@ use serde_json::{Value, json};
 
 use crate::{
     agents::{connect_desks, start_agent, wait_for_catch_up},
+    membership::{generate_keys, plan_agent, revise_topology},
     support::{
-        CSV_HEADER, TIMEOUT, Workspace, build_small_options, desk::Desk, parse_node,
+        CSV_HEADER, TIMEOUT, Workspace, build_small_options, connect_desk, desk::Desk, parse_node,
         run_successfully, wait_for_fault, wait_until,
     },
 };
@@ -382,4 +383,29 @@ async fn sole_agent_restarts_during_a_shard_outage_unless_its_disk_is_lost() {
         [&page, &rest].map(|page| page["holds"].as_array().unwrap().len()),
         [5, 8]
     );
+}
+
+#[tokio::test]
+async fn holds_under_a_lost_root_secret_stop_the_bank_until_it_gives_them_up() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let agent = parse_node(AGENTS[0]);
+    let application = build_application("b-lost", "lost");
+    assert!(is_approved(&connect_desk(&cluster), &application).await);
+    cluster.stop_process(agent).await;
+    fs::remove_dir_all(cluster.get_process_directory(agent).path).unwrap();
+    let request = generate_keys(&cluster, vec![plan_agent(&cluster, agent)], "").await;
+    revise_topology(&cluster, &format!("replace {request} --accept-data-loss")).await;
+    cluster.spawn_process(agent).unwrap();
+    let admin_url = cluster.get_process(agent).unwrap().admin_url;
+    wait_for_fault(&admin_url, "DELETE /v1/lost-holds").await;
+
+    let desk = connect_desk(&cluster);
+    let get_status = async |method, path| send_request(&desk, method, path, "").await.0;
+    assert_eq!(get_status(Method::GET, "/v1/holds").await, 503);
+    wait_until("the loss is accepted", async || {
+        get_status(Method::DELETE, "/v1/lost-holds").await == 204
+    })
+    .await;
+    assert!(is_approved(&desk, &build_quote("b-lost")).await);
 }

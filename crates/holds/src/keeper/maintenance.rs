@@ -1,4 +1,4 @@
-//! The background work that no request waits for: joins, the outcomes of orphaned claims, and booked loans.
+//! The background work that no request waits for: the outcomes of orphaned claims, and booked loans.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -10,32 +10,12 @@ use super::HoldKeeper;
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
-    timing::{FENCE_TIMEOUT, JOIN_INTERVAL, LOOKUP_INTERVAL, SYNC_INTERVAL},
+    timing::{LOOKUP_INTERVAL, SYNC_INTERVAL},
 };
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 128;
 
 impl HoldKeeper {
-    /// Returns whether a fenced agent would stay unfenced: it can store claims, and reaches whoever takes them.
-    async fn is_join_useful(&self, host: &impl Host) -> bool {
-        let siblings = Vec::from_iter(self.state.lock().membership.list_preceding_siblings());
-        self.send_claims(host, siblings, &[]).await
-            && timeout(FENCE_TIMEOUT, self.sync_file()).await.is_ok()
-    }
-
-    pub(super) async fn join_forever(&self, host: &impl Host) {
-        loop {
-            let is_fenced = self.wait_until(|state| {
-                (state.membership.can_start_join())
-                    .then(|| state.membership.is_fenced(self.agent_index))
-            });
-            if !is_fenced.await || self.is_join_useful(host).await {
-                self.update_state(|state| state.membership.start_join());
-            }
-            sleep(JOIN_INTERVAL).await;
-        }
-    }
-
     /// Returns the claim's shard if it has not answered.
     async fn look_up_outcome(&self, host: &impl Host, claim: Arc<Claim>) -> Result<(), ShardId> {
         let is_final = {

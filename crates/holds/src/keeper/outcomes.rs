@@ -93,7 +93,7 @@ impl HoldKeeper {
             };
             // A join that this read does not show looks up the jobs after their end.
             if unfenced_count + 1 < usize::from(host.get_agent_count()) {
-                self.write_to_any_shard(host, Vec::new()).await.ok();
+                self.write_to_shards(host, Vec::new()).await.ok();
             }
             if self.state.lock().membership.get_known_epochs() == epochs {
                 return;

@@ -2,7 +2,10 @@
 
 use std::{mem::take, sync::Arc};
 
-use bulwark_types::{hold_table::AgentEpochs, wire};
+use bulwark_types::{
+    hold_table::{AgentEpochs, HoldRegister},
+    wire,
+};
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
 use rand::Rng;
@@ -11,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{HoldError, HoldKeeper};
 use crate::{
-    claim::Claim,
+    claim::{Claim, ClaimId},
     file::{FileWrite, Frame},
     host::Host,
     timing::{FENCE_TIMEOUT, REPLICATION_TIMEOUT, RETRY_DELAY, SYNC_INTERVAL},
@@ -20,17 +23,23 @@ use crate::{
 /// The file is replaced once it has twice as many records as there are claims, and this many more.
 const MIN_OBSOLETE_RECORD_COUNT: usize = 4096;
 
-/// It travels over TLS, between agents of one bank.
+/// A request between agents of one bank. It travels over TLS.
 #[derive(Serialize, Deserialize)]
-struct SiblingMessage {
-    claims: Vec<Arc<Claim>>,
-    /// Whether the receiver answers only once its file has the claims.
-    needs_sync: bool,
+pub(super) enum SiblingMessage {
+    Store {
+        claims: Vec<Arc<Claim>>,
+        /// Whether the receiver answers only once its file has the claims.
+        needs_sync: bool,
+    },
+    /// Asks for a page of the claims whose IDs follow `after`.
+    List { after: Option<ClaimId> },
+    /// The sender's register after its join, so that no shard has to refuse a claim for lack of it.
+    Joined(Box<HoldRegister>),
 }
 
 fn encode_message(claims: &[Arc<Claim>], needs_sync: bool) -> Bytes {
     let claims = claims.to_vec();
-    wire::encode(&SiblingMessage { claims, needs_sync })
+    wire::encode(&SiblingMessage::Store { claims, needs_sync })
 }
 
 impl HoldKeeper {
@@ -51,7 +60,7 @@ impl HoldKeeper {
         let mut requests = self.requested_write_count.subscribe();
         // `None` if the next write must replace the file, whose end may be torn.
         let mut record_count: Option<usize> = None;
-        let (mut number, mut has_unsequenced_claims) = (0, false);
+        let mut number = 0;
         let mut written_join = self.state.lock().membership.get_join().cloned();
         loop {
             let request = requests.wait_for(|&count| count > number);
@@ -60,13 +69,8 @@ impl HoldKeeper {
                 let state = &mut *self.state.lock();
                 let join = state.membership.get_join().cloned();
                 let mut claims = take(&mut state.unwritten_claims);
-                has_unsequenced_claims |= !claims.is_empty() || join != written_join;
-                let next_sequence = (state.membership.find_next_sequence())
-                    .filter(|_| take(&mut has_unsequenced_claims));
                 let has_change = !claims.is_empty() || join != written_join;
-                if !(is_requested || has_change || next_sequence.is_some())
-                    && state.write_error.is_none()
-                {
+                if !(is_requested || has_change) && state.write_error.is_none() {
                     continue;
                 }
                 let max_count = 2 * state.store.list_claims().len() + MIN_OBSOLETE_RECORD_COUNT;
@@ -84,38 +88,41 @@ impl HoldKeeper {
                         claims,
                         cursors: state.cursors.clone(),
                         join,
-                        sequence: next_sequence.unwrap_or(state.membership.get_sequence()),
                     },
                     secret: host.get_secret(),
                     nonce: host.create_rng().random(),
                 }
             };
-            let sequence = write.frame.sequence;
             let result = host.write_file(write).await;
             self.update_state(|state| {
-                if result.is_ok() {
-                    state.membership.record_durable_sequence(sequence);
-                }
                 state.write_error = (result.as_ref().err())
                     .map(|error| format!("the file of the holds cannot be written: {error}"));
             });
             if result.is_ok() {
                 self.durable_write_count.send_replace(number);
             } else {
-                (record_count, has_unsequenced_claims) = (None, true);
+                record_count = None;
                 sleep(SYNC_INTERVAL).await;
             }
         }
     }
 
     /// Answers the `message` of one of the bank's own agents. Returns `None` unless it is stored.
-    pub async fn answer_sibling(&self, message: &[u8]) -> Option<()> {
-        let SiblingMessage { claims, needs_sync } = wire::decode(message).ok()?;
-        self.merge_claims(&claims);
-        if needs_sync {
-            timeout(REPLICATION_TIMEOUT, self.sync_file()).await.ok()?;
+    pub async fn answer_sibling(&self, message: &[u8]) -> Option<Bytes> {
+        match wire::decode(message).ok()? {
+            SiblingMessage::List { after } => Some(self.encode_claim_page(after)),
+            SiblingMessage::Joined(register) => {
+                self.update_state(|state| state.membership.record_register(&register));
+                Some(Bytes::new())
+            }
+            SiblingMessage::Store { claims, needs_sync } => {
+                self.merge_claims(&claims);
+                if needs_sync {
+                    timeout(REPLICATION_TIMEOUT, self.sync_file()).await.ok()?;
+                }
+                Some(Bytes::new())
+            }
         }
-        Some(())
     }
 
     pub(super) fn merge_claims(&self, claims: &[Arc<Claim>]) {

@@ -3,19 +3,24 @@
 use std::sync::Arc;
 
 use bulwark_types::{
-    hold_table::{ClaimWrite, HoldEntry, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
+    hold_table::{AgentEpochs, ClaimWrite, HoldEntry, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
     ids::{JobId, ShardId},
     time::Timestamp,
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use rand::Rng;
+use tokio::time::timeout;
 
 use super::{HoldError, HoldKeeper, State};
 use crate::{
     cipher::build_entry,
     claim::{Amounts, Claim, ClaimId, ClaimState, Funding, Hold},
     host::Host,
+    timing::SILENCE_TIMEOUT,
 };
+
+/// An attempt is repeated if the shard of its copy has become silent, or an agent has joined.
+const MAX_PLACEMENT_COUNT: usize = 3;
 
 /// The hold of one submission.
 pub struct NewClaim {
@@ -62,8 +67,10 @@ impl HoldKeeper {
             (state.membership.get_recovery_id(shard))
                 .filter(|&id| state.membership.has_joined((shard, id)))
         };
+        let recovery_id = self.wait_for_catch_up(find_recovery_id).await?;
         let claim = Arc::new(Claim {
-            recovery_id: self.wait_for_catch_up(find_recovery_id).await?,
+            recovery_id,
+            copy_shard: self.find_copy_shard(shard)?,
             id: ClaimId {
                 job_id,
                 nonce: host.create_rng().random(),
@@ -83,11 +90,8 @@ impl HoldKeeper {
             }
             state.merge_claim(&claim);
         }
-        match self
-            .replicate_claims(host, std::slice::from_ref(&claim))
-            .await
-        {
-            Ok(covered_epochs) => {
+        match self.store_claim(host, claim.clone()).await {
+            Ok((claim, covered_epochs)) => {
                 let admitted = claim.with_state(ClaimState::Admitted);
                 let write = ClaimWrite {
                     recovery_id: claim.recovery_id,
@@ -103,6 +107,70 @@ impl HoldKeeper {
         }
     }
 
+    /// Returns `None` if a claim for `shard` must go without a copy for now.
+    fn find_copy_shard(&self, shard: ShardId) -> Result<Option<ShardId>, HoldError> {
+        let membership = &self.state.lock().membership;
+        match membership.find_copy_shard(shard) {
+            None if !membership.allows_single_copy() => Err(HoldError::NoShard),
+            copy_shard => Ok(copy_shard),
+        }
+    }
+
+    /// Takes `claim` to every unfenced agent and a second shard. Returns it as it is stored, and the covered epochs.
+    async fn store_claim(
+        &self,
+        host: &impl Host,
+        mut claim: Arc<Claim>,
+    ) -> Result<(Arc<Claim>, AgentEpochs), HoldError> {
+        let mut copy_shard = claim.copy_shard;
+        for _ in 0..MAX_PLACEMENT_COUNT {
+            let replication = self.replicate_claims(host, std::slice::from_ref(&claim));
+            let copy = self.write_copy(host, &claim, copy_shard);
+            let (covered_epochs, epochs) = try_join(replication, copy).await?;
+            let Some(epochs) = epochs else {
+                claim = claim.without_copy_shard();
+                self.merge_claims(std::slice::from_ref(&claim));
+                copy_shard = self.find_copy_shard(claim.shard)?;
+                continue;
+            };
+            // An agent that has read that shard before the copy has registered a later epoch there.
+            if (epochs.iter().zip(covered_epochs)).all(|(&epoch, covered)| epoch <= covered) {
+                return Ok((claim, covered_epochs));
+            }
+        }
+        Err(HoldError::NoShard)
+    }
+
+    /// Writes `claim` to `shard`, if there is one. Returns the epochs that have joined there, unless it is silent.
+    async fn write_copy(
+        &self,
+        host: &impl Host,
+        claim: &Claim,
+        shard: Option<ShardId>,
+    ) -> Result<Option<AgentEpochs>, HoldError> {
+        let Some(shard) = shard else {
+            return Ok(Some(AgentEpochs::default()));
+        };
+        let entry = build_entry(&host.get_secret(), claim, &mut host.create_rng());
+        let request = HoldSync {
+            entries: vec![entry],
+            ..HoldSync::default()
+        };
+        let call = timeout(SILENCE_TIMEOUT, host.sync_shard(shard, request));
+        let Ok(Some(page)) = call.await else {
+            self.update_state(|state| {
+                state.membership.record_silence(shard);
+                state.membership.request_read(shard);
+            });
+            return Ok(None);
+        };
+        self.state.lock().membership.record_register(&page.register);
+        match page.has_stored_entries {
+            true => Ok(Some(page.register.agents.map(|agent| agent.epoch))),
+            false => Err(HoldError::NoShard),
+        }
+    }
+
     /// Releases a claim that is never submitted. A sibling that misses this has the proof after the deadline.
     async fn withdraw_claim(&self, host: &impl Host, id: ClaimId) {
         let claim = self.state.lock().store.get_claim(id).cloned();
@@ -111,8 +179,9 @@ impl HoldKeeper {
         self.announce_claims(host, &claims).await;
     }
 
-    /// Returns once any shard of the join has stored `entries`, and this agent knows that shard's register.
-    pub(super) async fn write_to_any_shard(
+    /// Returns once this agent knows the register of a history of its join, and `entries`, if there are any, are in
+    /// that and a second one.
+    pub(super) async fn write_to_shards(
         &self,
         host: &impl Host,
         entries: Vec<HoldEntry>,
@@ -121,18 +190,38 @@ impl HoldKeeper {
             entries,
             ..HoldSync::default()
         };
+        let write = async |shard| {
+            let page = host.sync_shard(shard, request.clone()).await?;
+            self.update_state(|state| {
+                state.membership.record_register(&page.register);
+                let history = (shard, page.cursor.recovery_id);
+                (page.has_stored_entries && state.membership.has_joined(history)).then_some(shard)
+            })
+        };
         let shards = Vec::from_iter(self.state.lock().membership.list_joined_shards());
-        let mut calls = FuturesUnordered::new();
+        let calls = FuturesUnordered::new();
         for shard in shards {
-            calls.push(host.sync_shard(shard, request.clone()));
+            calls.push(write(shard));
         }
-        while let Some(page) = calls.next().await {
-            if let Some(page) = page.filter(|page| page.has_stored_entries) {
-                self.update_state(|state| state.membership.record_register(&page.register));
-                return Ok(());
-            }
+        let mut stored_shards = calls.filter_map(std::future::ready);
+        let first_shard = stored_shards.next().await.ok_or(HoldError::NoShard)?;
+        if request.entries.is_empty() {
+            return Ok(());
         }
-        Err(HoldError::NoShard)
+        let (is_optional, copy_shard) = {
+            let membership = &self.state.lock().membership;
+            (
+                membership.allows_single_copy(),
+                membership.find_copy_shard(first_shard),
+            )
+        };
+        if is_optional && copy_shard.is_none() {
+            return Ok(());
+        }
+        let second_shard = timeout(SILENCE_TIMEOUT, stored_shards.next()).await;
+        (is_optional || matches!(second_shard, Ok(Some(_))))
+            .then_some(())
+            .ok_or(HoldError::NoShard)
     }
 
     /// Calls `read_state` with the ledger time, in a state that has every acknowledged claim and change.
@@ -143,7 +232,7 @@ impl HoldKeeper {
     ) -> Result<T, HoldError> {
         self.wait_for_catch_up(|_, _| Some(())).await?;
         // Every shard has a fence that has let a claim skip this agent.
-        self.write_to_any_shard(host, Vec::new()).await?;
+        self.write_to_shards(host, Vec::new()).await?;
         let read_timed_state = |state: &mut State, _| {
             let time = state.get_time(host);
             (time > Timestamp::default()).then(|| read_state(state, time))
@@ -167,7 +256,7 @@ impl HoldKeeper {
                 (claims.iter()).map(|claim| build_entry(&secret, claim, &mut host.create_rng())),
             );
             // A join that this shard has yet to see reads the entries. Every other one is now known.
-            self.write_to_any_shard(host, entries).await?;
+            self.write_to_shards(host, entries).await?;
             self.replicate_claims(host, claims).await?;
         }
         Ok(())

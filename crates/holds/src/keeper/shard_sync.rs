@@ -4,8 +4,9 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use bulwark_types::{
-    hold_table::{ClaimWrite, HoldPage, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
+    hold_table::{ClaimWrite, HoldPage, HoldSync, MAX_WRITTEN_ENTRY_COUNT, ShardHistory},
     ids::ShardId,
+    time::Timestamp,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
@@ -15,36 +16,68 @@ use crate::{
     cipher::{build_entry, decrypt_value},
     claim::{Claim, ClaimState},
     host::Host,
+    membership::Membership,
     timing::{CATCH_UP_TIMEOUT, JOIN_INTERVAL, RETRY_DELAY, SILENCE_TIMEOUT, SYNC_INTERVAL},
 };
 
-/// Lists the forms in which the history `recovery_id` of `shard` must be given `claim`. Every shard gets a
-/// change. A recovered shard gets each of its claims again, whatever the verdict.
-fn list_stored_forms(claim: &Arc<Claim>, shard: ShardId, recovery_id: u64) -> Vec<Arc<Claim>> {
-    let may_be_lost = claim.shard == shard
-        && claim.recovery_id != recovery_id
-        && claim.state != ClaimState::Withdrawn;
-    match (may_be_lost, claim.is_changed()) {
-        (true, true) => vec![claim.with_state(ClaimState::Admitted), claim.clone()],
-        (false, false) => Vec::new(),
-        _ => vec![claim.clone()],
+/// Lists the forms in which `history` must be given `claim`, apart from those that precede its submission.
+/// Apart from a change, none depends on the verdict.
+pub(super) fn list_stored_forms(
+    claim: &Arc<Claim>,
+    (shard, recovery_id): ShardHistory,
+    membership: &Membership,
+) -> Vec<Arc<Claim>> {
+    let is_withdrawn = claim.state == ClaimState::Withdrawn;
+    let mut forms = Vec::new();
+    if claim.shard == shard {
+        if claim.recovery_id != recovery_id && !is_withdrawn {
+            let state = match claim.is_changed() {
+                true => ClaimState::Admitted,
+                false => claim.state.clone(),
+            };
+            forms.push(claim.with_state(state));
+        }
+    } else if is_withdrawn {
+        // It replaces the copy, which would otherwise stay for the whole time to live.
+        if claim
+            .copy_shard
+            .is_none_or(|copy_shard| copy_shard == shard)
+        {
+            forms.push(claim.clone());
+        }
+    } else if claim.copy_shard.is_none() || (recovery_id != 0 && membership.is_retired(claim.shard))
+    {
+        forms.push(claim.with_state(ClaimState::Submitted));
     }
+    forms.extend(claim.is_changed().then(|| claim.clone()));
+    forms
 }
 
-/// Returns `None` if an entry is under a version of the root secret that this agent has yet to get.
-fn decrypt_page(host: &impl Host, shard: ShardId, page: &HoldPage) -> Option<Vec<Arc<Claim>>> {
+/// Why the entries of a page cannot be used.
+enum PageError {
+    /// One is under a version of the root secret that this agent has yet to get.
+    MissingSecret,
+    /// One is under a lost root secret. The time follows all entries of the shard.
+    LostSecret(Timestamp),
+}
+
+/// Skips only entries under a lost root secret that the bank has given up, until ledger time `accepted_at`.
+fn decrypt_page(
+    host: &impl Host,
+    page: &HoldPage,
+    accepted_at: Timestamp,
+) -> Result<Vec<Arc<Claim>>, PageError> {
     let (secret, mut claims) = (host.get_secret(), Vec::new());
-    for (stored_at, ciphertext) in &page.entries {
+    for &(stored_at, ref ciphertext) in &page.entries {
         match decrypt_value(&secret, ciphertext) {
-            None if !host.has_lost_secret_of(*stored_at) => return None,
+            None if !host.has_lost_secret_of(stored_at) => return Err(PageError::MissingSecret),
+            None if stored_at > accepted_at.max(page.register.loss_accepted_at) => {
+                return Err(PageError::LostSecret(page.time.max(stored_at)));
+            }
             claim => claims.extend(claim),
         }
     }
-    let lost_count = page.entries.len() - claims.len();
-    if lost_count > 0 {
-        tracing::error!(%shard, lost_count, "holds under a lost root secret no longer count");
-    }
-    Some(claims)
+    Ok(claims)
 }
 
 impl State {
@@ -62,17 +95,22 @@ impl State {
         };
         let ids = std::iter::from_fn(|| ids.pop_first()).take(MAX_WRITTEN_ENTRY_COUNT / 2);
         (ids.filter_map(|id| self.store.get_claim(id)))
-            .flat_map(|claim| list_stored_forms(claim, shard, *recovery_id))
+            .flat_map(|claim| list_stored_forms(claim, (shard, *recovery_id), &self.membership))
             .collect()
+    }
+
+    /// Replaces the outbox of the shard of `history` with all claims that it can lack.
+    pub(super) fn fill_outbox(&mut self, history: ShardHistory) {
+        let ids = (self.store.list_claims())
+            .filter(|claim| !list_stored_forms(claim, history, &self.membership).is_empty())
+            .map(|claim| claim.id);
+        self.outboxes.insert(history.0, (history.1, ids.collect()));
     }
 
     fn apply_page(&mut self, shard: ShardId, page: &HoldPage, claims: &[Arc<Claim>]) {
         let recovery_id = page.cursor.recovery_id;
         if (self.outboxes.get(&shard)).is_none_or(|(id, _)| *id != recovery_id) {
-            let ids = (self.store.list_claims())
-                .filter(|claim| !list_stored_forms(claim, shard, recovery_id).is_empty())
-                .map(|claim| claim.id);
-            self.outboxes.insert(shard, (recovery_id, ids.collect()));
+            self.fill_outbox((shard, recovery_id));
         }
         claims.iter().for_each(|claim| self.merge_claim(claim));
         self.cursors.insert(shard, page.cursor);
@@ -129,18 +167,29 @@ impl HoldKeeper {
                 call.await
             }
         };
-        let claims = (page.as_ref()).and_then(|page| decrypt_page(host, shard, page));
+        let accepted_at = self.state.lock().membership.get_accepted_loss_time();
+        let claims = (page.as_ref()).map(|page| decrypt_page(host, page, accepted_at));
         self.update_state(|state| {
             let is_stored = page.as_ref().is_some_and(|page| page.has_stored_entries);
             if !is_stored && let Some((_, ids)) = state.outboxes.get_mut(&shard) {
                 ids.extend(written_claims.iter().map(|claim| claim.id));
             }
-            let (Some(page), Some(claims)) = (&page, claims) else {
+            if let Some(Err(PageError::LostSecret(time))) = claims {
+                state.unreadable_shards.insert(shard, time);
+            }
+            let (Some(page), Some(Ok(claims))) = (&page, claims) else {
                 page.inspect(|page| state.membership.record_register(&page.register));
                 state.membership.record_silence(shard);
                 return None;
             };
+            if page.is_last {
+                state.unreadable_shards.remove(&shard);
+            }
             state.apply_page(shard, page, &claims);
+            let history = (shard, page.cursor.recovery_id);
+            if state.restoring_histories.contains(&history) && state.outboxes[&shard].1.is_empty() {
+                state.membership.record_restoration(history);
+            }
             state.membership.record_page(shard, request_number, page);
             is_stored.then_some(page.is_last)
         })
@@ -149,7 +198,14 @@ impl HoldKeeper {
     async fn sync_shard_forever(&self, host: &impl Host, shard: ShardId) {
         while !self.state.lock().membership.is_retired(shard) {
             match self.sync_shard(host, shard).await {
-                None => sleep(RETRY_DELAY).await,
+                None => {
+                    sleep(RETRY_DELAY).await;
+                    // A loss can last for days, and each attempt reads a full page.
+                    let acceptance = self.wait_until(|state| {
+                        (!state.unreadable_shards.contains_key(&shard)).then_some(())
+                    });
+                    drop(timeout(SYNC_INTERVAL, acceptance).await);
+                }
                 Some(false) => {}
                 Some(true) => {
                     // A fenced agent must learn soon that its sibling is down.
@@ -165,7 +221,10 @@ impl HoldKeeper {
                 }
             }
         }
-        self.state.lock().outboxes.remove(&shard);
+        self.update_state(|state| {
+            state.outboxes.remove(&shard);
+            state.unreadable_shards.remove(&shard);
+        });
     }
 
     pub(super) async fn sync_shards_forever(&self, host: &impl Host) {

@@ -32,20 +32,16 @@ fn agents_that_restart_during_a_shard_outage_count_its_holds_and_take_more() {
 }
 
 #[test]
-fn empty_outdated_or_damaged_file_gives_no_vote_until_every_shard_has_answered() {
-    for fault in ["empty", "outdated", "damaged"] {
+fn empty_or_damaged_file_gives_no_vote_until_every_shard_has_answered() {
+    for fault in ["empty", "damaged"] {
         run_world(0, 1, 2, async |world| {
-            let read_file = || world.agents.borrow()[0].file.clone();
-            let (process, old_file) = (world.get_process(0), read_file());
-            // A copy from the last second is noticed only by the shard that has the claim.
-            sleep_ms(1100).await;
+            let process = world.get_process(0);
             process
                 .run_check(build_shard_request("h-1", 700, 1), Approved)
                 .await;
-            let mut file = read_file();
+            let mut file = world.read_file(0);
             match fault {
                 "empty" => file.clear(),
-                "outdated" => file = old_file,
                 _ => *file.last_mut().unwrap() ^= 1,
             }
             world.set_shard_down(1, true);
@@ -169,7 +165,7 @@ fn recovered_shard_gets_its_lost_holds_again_while_another_shard_is_down() {
 }
 
 #[test]
-fn holds_outlast_a_rotation_and_an_unreadable_one_stops_the_agent_until_the_loss_is_declared() {
+fn holds_outlast_a_rotation_and_an_unreadable_one_stops_the_agent_until_the_loss_is_accepted() {
     run_world(0, 1, 1, async |world| {
         let process = world.get_process(0);
         process.run_check(build_request("h-1", 1), Approved).await;
@@ -187,6 +183,8 @@ fn holds_outlast_a_rotation_and_an_unreadable_one_stops_the_agent_until_the_loss
         assert_eq!(world.get_process(0).count_cents(0).await, None);
         world.has_lost_secret.set(true);
         sleep_ms(1000).await;
+        assert_eq!(world.get_process(0).count_cents(0).await, None);
+        world.get_process(0).keeper.accept_loss().await.unwrap();
         assert_eq!(world.get_process(0).count_cents(0).await, Some(1));
     })
 }

@@ -4,6 +4,7 @@
 
 mod counting;
 mod faults;
+mod losses;
 mod model;
 mod releases;
 mod support;

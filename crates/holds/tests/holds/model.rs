@@ -1,10 +1,11 @@
-//! Random claims, votes, fundings and deletions under crashes, lost disks, partitions, and added and retired shards.
+//! Random claims, votes, fundings and deletions under crashes, lost and older disks, partitions, and added and retired shards.
 //! Each claim has its own hold, and its index as its amount, so a vote shows exactly which ones it counts.
 
 use std::{cell::RefCell, rc::Rc};
 
 use bulwark_holds::JobOutcome;
 use bulwark_types::{ids::ShardId, time::Timestamp};
+use futures::FutureExt;
 use tokio::task::spawn_local;
 
 use crate::support::*;
@@ -47,6 +48,10 @@ struct History {
 struct Model {
     world: Rc<World>,
     history: Rc<RefCell<History>>,
+    /// By the agent's index, an earlier content of its file.
+    old_files: Rc<RefCell<[Vec<u8>; 3]>>,
+    /// If shards are recovered, their backups. No file is lost then, and no shard is retired.
+    backups: Option<Rc<RefCell<Vec<TestShard>>>>,
 }
 
 impl Model {
@@ -65,6 +70,11 @@ impl Model {
         let shards = self.world.shards.borrow();
         let ids = Vec::from_iter((0..shards.len()).filter(|&id| shards[id].heir.is_none()));
         ids[self.world.draw_below(ids.len())] as u16
+    }
+
+    fn count_live_shards(&self) -> usize {
+        let shards = self.world.shards.borrow();
+        shards.iter().filter(|shard| shard.heir.is_none()).count()
     }
 
     fn draw_agent(&self) -> u8 {
@@ -179,6 +189,14 @@ impl Model {
         shard.heir.is_none() && !shard.jobs.values().any(|&job| job == JobOutcome::Live)
     }
 
+    fn back_up_or_recover_shard(&self, id: usize) {
+        let mut backups = self.backups.as_ref().unwrap().borrow_mut();
+        match backups.get(id).filter(|_| self.world.draw_below(3) > 0) {
+            Some(backup) => self.world.recover_shard(id, backup),
+            None => *backups = self.world.shards.borrow().clone(),
+        }
+    }
+
     fn inject_fault(&self) {
         let (world, index, shard) = (&self.world, self.draw_agent(), self.draw_shard());
         let cut_link = |other: Node| {
@@ -186,7 +204,15 @@ impl Model {
             world.cut_links.borrow_mut().insert(link);
         };
         match world.draw_below(16) {
+            2 | 4..6 | 12 if self.backups.is_some() => self.back_up_or_recover_shard(shard.into()),
             0..2 => world.crash_agent(index),
+            // Every other restart is from an older copy, unless some claim can be in one of two shards alone.
+            2 if self.count_live_shards() != 2 => {
+                let file = world.read_file(index);
+                let old_file =
+                    std::mem::replace(&mut self.old_files.borrow_mut()[usize::from(index)], file);
+                world.replace_file(index, old_file)
+            }
             2..4 => world.restart_agent(index),
             4..6 => world.replace_file(index, Vec::new()),
             6 => world.set_shard_down(shard.into(), true),
@@ -221,10 +247,12 @@ fn find_expected_count(claim: &ClaimHistory, vote: &VoteHistory) -> Option<bool>
 }
 
 /// Returns the number of pairs of a vote and a claim that it had to count.
-async fn run_model(world: &Rc<World>, seed: u64) -> usize {
+async fn run_model(world: &Rc<World>, seed: u64, has_recoveries: bool) -> usize {
     let model = Model {
         world: world.clone(),
         history: Rc::default(),
+        old_files: Rc::default(),
+        backups: has_recoveries.then(Rc::default),
     };
     world.has_long_delays.set(true);
     for _ in 0..STEP_COUNT {
@@ -253,13 +281,14 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
             let (process, started_at) = (world.get_process(index as u8), model.take_tick());
             let counted_indexes = (process.cast_vote(shard as u16, &[id], None).await)
                 .unwrap_or_else(|| {
-                    panic!("seed {seed}: agent {index} has no vote in shard {shard}")
+                    let fault = process.keeper.watch_fault(None).now_or_never();
+                    panic!("seed {seed}: agent {index} has no vote in shard {shard}: {fault:?}")
                 });
             let (ended_at, mut history) = (model.take_tick(), model.history.borrow_mut());
             for &index in &counted_indexes {
                 let claim = &history.claims[index as usize];
                 assert!(
-                    claim.is_approved,
+                    claim.is_approved || has_recoveries,
                     "seed {seed}: claim {index} is never released"
                 );
             }
@@ -289,14 +318,13 @@ async fn run_model(world: &Rc<World>, seed: u64) -> usize {
     counted_count
 }
 
-#[test]
-fn every_admitted_vote_counts_every_claim_that_was_submitted_before_it() {
+fn run_seeds(has_recoveries: bool) {
     let range = std::env::var("SIMULATION_SEEDS").unwrap_or("0..120".into());
     let (start, end) = range.split_once("..").unwrap();
     let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
     let run_seed = |seed: u64| {
         let (agent_count, shard_count) = (1 + seed % 3, 1 + seed / 3 % 2);
-        let test = async |world: &Rc<World>| run_model(world, seed).await;
+        let test = async |world: &Rc<World>| run_model(world, seed, has_recoveries).await;
         run_world(seed, agent_count as u8, shard_count as u16, test)
     };
     let counted_count: usize = seeds.clone().map(run_seed).sum();
@@ -304,4 +332,14 @@ fn every_admitted_vote_counts_every_claim_that_was_submitted_before_it() {
         counted_count > 500 * seeds.count(),
         "only {counted_count} claims had to be counted"
     );
+}
+
+#[test]
+fn every_admitted_vote_counts_every_claim_that_was_submitted_before_it() {
+    run_seeds(false);
+}
+
+#[test]
+fn no_recovery_of_a_shard_makes_a_vote_miss_a_claim() {
+    run_seeds(true);
 }

@@ -165,6 +165,19 @@ impl World {
         shard.is_down = is_down || shard.heir.is_some();
     }
 
+    /// Replaces `shard` with `backup`, under a new recovery ID.
+    pub fn recover_shard(&self, shard: usize, backup: &TestShard) {
+        self.shards.borrow_mut()[shard] = TestShard {
+            recovery_id: self.rng.borrow_mut().random(),
+            is_down: false,
+            ..backup.clone()
+        };
+    }
+
+    pub fn read_file(&self, index: u8) -> Vec<u8> {
+        self.agents.borrow()[usize::from(index)].file.clone()
+    }
+
     pub fn retire_shard(&self, id: u16, heir_id: u16) {
         let mut shards = self.shards.borrow_mut();
         let [heir, shard] = shards
@@ -423,7 +436,7 @@ impl Host for Process {
         self.call_node(Node::Shard(id.0), handle_request).await
     }
 
-    async fn call_sibling(&self, index: u8, message: Bytes) -> Option<()> {
+    async fn call_sibling(&self, index: u8, message: Bytes) -> Option<Bytes> {
         let handle_request = move |world: Rc<World>| {
             let keeper = world.get_process(index).keeper;
             let task = spawn_local(async move { keeper.answer_sibling(&message).await });

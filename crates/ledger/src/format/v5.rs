@@ -21,8 +21,10 @@ define_stored_types! {
     struct SiblingWrite = sibling_register::SiblingWrite { expected_version: u64, row: SiblingRow };
     struct SiblingRegister = sibling_register::SiblingRegister { version: u64, rows: Vec<(u8, SiblingRow)>, retired_shards: Vec<u16> };
 
-    struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64, sequence: u64 };
-    struct HoldRegister = hold_table::HoldRegister { agents: [HoldAgent; 8], histories: Vec<(u16, u64)>, retired_shards: Vec<u16> };
+    struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64 };
+    struct HoldRegister = hold_table::HoldRegister {
+        agents: [HoldAgent; 8], histories: Vec<(u16, u64)>, retired_shards: Vec<u16>, restored_histories: Vec<(u16, u64)>, loss_accepted_at: u64,
+    };
     struct HoldEntry = hold_table::HoldEntry { key: [u8; 16], version: u64, expires_at: u64, ciphertext: Bytes };
     struct ClaimWrite = hold_table::ClaimWrite { recovery_id: u64, covered_epochs: [u64; 8], entry: HoldEntry };
     struct HoldTable = hold_table::HoldTable {

@@ -30,7 +30,7 @@ impl Ledger {
         bank: BankId,
         mut request: HoldSync,
     ) -> Result<HoldPage, RequestError> {
-        let history_count = request.register.histories.len();
+        let history_count = request.register.count_histories();
         check_count("histories", history_count, HoldRegister::MAX_HISTORY_COUNT)?;
         check_count("entries", request.entries.len(), MAX_WRITTEN_ENTRY_COUNT)?;
         request.entries.iter().try_for_each(check_entry)?;

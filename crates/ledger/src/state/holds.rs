@@ -78,9 +78,10 @@ impl LedgerState {
     ) {
         let (time, has_space) = (self.time, self.has_hold_space(bank, CHANGE_LIMIT_FACTOR));
         let table = self.get_mutable_table(bank);
-        let history_count = (table.register.histories.union(&register.histories)).count();
-        if history_count <= HoldRegister::MAX_HISTORY_COUNT {
-            table.register.merge_register(register);
+        let mut merged = table.register.clone();
+        merged.merge_register(register);
+        if merged.count_histories() <= HoldRegister::MAX_HISTORY_COUNT {
+            table.register = merged;
         }
         for entry in entries {
             if has_space || table.has_space_of(entry) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_AGENT_COUNT, ids::ShardId};
+use crate::{MAX_AGENT_COUNT, ids::ShardId, time::Timestamp};
 
 /// An epoch for each agent, by its index.
 pub type AgentEpochs = [u64; MAX_AGENT_COUNT as usize];
@@ -19,8 +19,6 @@ pub struct HoldAgent {
     pub epoch: u64,
     /// The fence: a vote from a lower epoch is refused.
     pub min_epoch: u64,
-    /// The agent's file has reached this sequence number, so one below it is an outdated copy.
-    pub sequence: u64,
 }
 
 /// One bank's register.
@@ -32,10 +30,14 @@ pub struct HoldRegister {
     pub histories: BTreeSet<ShardHistory>,
     /// The shards that admit nothing any more, and whose entries another shard has.
     pub retired_shards: BTreeSet<ShardId>,
+    /// The recovered histories to which an agent has written the claims that their backups lacked.
+    pub restored_histories: BTreeSet<ShardHistory>,
+    /// The bank has given up the entries under a lost root secret that were written until this ledger time.
+    pub loss_accepted_at: Timestamp,
 }
 
 impl HoldRegister {
-    /// Most elements of `histories`.
+    /// Most elements of `histories` and `restored_histories` together.
     pub const MAX_HISTORY_COUNT: usize = 4096;
 
     /// Keeps the higher of each two values.
@@ -43,10 +45,16 @@ impl HoldRegister {
         for (agent, other) in self.agents.iter_mut().zip(other.agents) {
             agent.epoch = agent.epoch.max(other.epoch);
             agent.min_epoch = agent.min_epoch.max(other.min_epoch);
-            agent.sequence = agent.sequence.max(other.sequence);
         }
         self.histories.extend(&other.histories);
         self.retired_shards.extend(&other.retired_shards);
+        self.restored_histories.extend(&other.restored_histories);
+        self.loss_accepted_at = self.loss_accepted_at.max(other.loss_accepted_at);
+    }
+
+    /// Returns what [`Self::MAX_HISTORY_COUNT`] limits.
+    pub fn count_histories(&self) -> usize {
+        self.histories.len() + self.restored_histories.len()
     }
 
     /// Returns whether merging `other` would change nothing.
