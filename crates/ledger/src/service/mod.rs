@@ -132,6 +132,7 @@ pub struct Ledger {
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
     check_queue: sequencer::CheckQueue,
     forwarded_banks: parking_lot::Mutex<input_forwarding::ForwardedBanks>,
+    relayed_calls: relay::RelayedCalls,
     callback_leases: callback_leases::CallbackLeases,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
     /// The secret from which the challenges of batch leases derive.
@@ -222,6 +223,7 @@ impl Ledger {
             bank_probes: absences::BankProbes::create_shared(),
             check_queue: Default::default(),
             forwarded_banks: Default::default(),
+            relayed_calls: Default::default(),
             callback_leases: Default::default(),
             lease_assigner: Default::default(),
             challenge_seed,

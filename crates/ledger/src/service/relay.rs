@@ -2,16 +2,35 @@
 //!
 //! Invariant: the leader serves such a request only if the follower has authenticated the client under the
 //! leader's own topology. An outdated follower still accepts a key that has been revoked.
+//! All relayed calls between two replicas share one link, which no client can fill.
 
-use std::time::Duration;
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
 use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse};
 use bulwark_types::{ids::NodeId, wire};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Ledger;
 use crate::peer::{PeerRequest, PeerResponse, call_peer};
+
+/// The most calls of one client that a follower relays at a time: an eighth of those that a link allows.
+const MAX_RELAYED_CALL_COUNT: usize = 2048;
+
+/// Counts each client's relayed calls.
+#[derive(Default)]
+pub(super) struct RelayedCalls(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
+
+impl RelayedCalls {
+    fn try_acquire_permit(&self, client: NodeId) -> Option<OwnedSemaphorePermit> {
+        let mut permits = self.0.lock();
+        let permits = (permits.entry(client))
+            .or_insert_with(|| Semaphore::new(MAX_RELAYED_CALL_COUNT).into());
+        permits.clone().try_acquire_owned().ok()
+    }
+}
 
 impl Ledger {
     /// Passes the encoded `request` of `client` to the replica `leader`, and returns its response.
@@ -25,6 +44,12 @@ impl Ledger {
         if !self.list_peers().any(|index| index == leader) {
             return LedgerResponse::Rejected(format!("leader {leader} is no other replica"));
         }
+        // The leader's links carry its calls to the agents that it cannot reach.
+        let permit = (self.relayed_calls.try_acquire_permit(client))
+            .filter(|_| self.require_leadership().is_err());
+        let Some(_permit) = permit else {
+            return LedgerResponse::NotLeader(None);
+        };
         let request = PeerRequest::ServeClient {
             client,
             revision: (self.get_view)().topology.revision,
@@ -46,15 +71,19 @@ impl Ledger {
         revision: u64,
         request: &[u8],
     ) -> PeerResponse {
+        let is_current = || revision == (self.get_view)().topology.revision;
         let response = match wire::decode(request) {
-            _ if revision != (self.get_view)().topology.revision => LedgerResponse::NotLeader(None),
+            _ if !is_current() => LedgerResponse::NotLeader(None),
             _ if !matches!(client, NodeId::Agent(_) | NodeId::Worker(_)) => {
                 LedgerResponse::Rejected(format!("the requests of {client} are not relayed"))
             }
             Ok(LedgerRequest::Relay { .. }) => {
                 LedgerResponse::Rejected("a request is relayed at most once".into())
             }
-            Ok(request) => self.handle_request(client, request).await,
+            // The client's key can be revoked during a long poll.
+            Ok(request) => Some(self.handle_request(client, request).await)
+                .filter(|_| is_current())
+                .unwrap_or(LedgerResponse::OutcomeUnknown),
             Err(error) => LedgerResponse::Rejected(error.to_string()),
         };
         PeerResponse::LeaderResponse(wire::encode(&response))

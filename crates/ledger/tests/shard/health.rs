@@ -1,18 +1,10 @@
 //! A leader whose log commits, but which cannot serve its clients.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::{ReplicaIndex, Role};
-use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse,
-};
-use bulwark_types::{
-    ids::{BankId, GroupId, NodeId, WorkerId},
-    wire,
-};
+use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
+use bulwark_types::ids::{BankId, GroupId, NodeId, WorkerId};
 
 use crate::support::{
     REPLICA_INDEXES, Shard,
@@ -179,59 +171,4 @@ async fn a_pause_of_the_leader_does_not_fail_a_waiting_heartbeat() {
         }
     }
     panic!("every heartbeat failed");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn follower_relays_a_clients_request_unless_its_topology_is_outdated() {
-    let mut shard = Shard::create().await;
-    let leader = wait_for_leader(&shard, |_| true).await;
-    let follower = (leader + 1) % REPLICA_INDEXES.end;
-    let build_relay = |leader, request: &LedgerRequest| LedgerRequest::Relay {
-        leader,
-        request: wire::encode(request),
-        timeout_ms: 60_000,
-    };
-    let send_request = async |shard: &Shard, caller: &str, request| {
-        let caller = caller.parse().expect("a process name");
-        (shard.get_replica(follower).handle_request(caller, request)).await
-    };
-    let request = LedgerRequest::Bank(Default::default(), BankRequest::GetAccount);
-    let relay = build_relay(leader, &request);
-    wait_until(async || {
-        let leader = wait_for_leader(&shard, |_| true).await;
-        let response = send_request(&shard, "bank:bank-00", build_relay(leader, &request)).await;
-        matches!(response, LedgerResponse::Bank(BankResponse::Account(_))).then_some(())
-    })
-    .await;
-    wait_until(async || {
-        let leader = wait_for_leader(&shard, |_| true).await;
-        let relay = build_relay(leader, &LedgerRequest::Group(GroupRequest::GetGroup));
-        let response = send_request(&shard, "worker:0:0", relay).await;
-        matches!(response, LedgerResponse::Group(_)).then_some(())
-    })
-    .await;
-    for (caller, request) in [
-        ("ledger:1:0", relay.clone()),
-        ("bank:bank-00", build_relay(follower, &request)),
-        ("bank:bank-00", build_relay(leader, &relay)),
-        ("bank:bank-00", build_relay(u8::MAX, &request)),
-    ] {
-        let response = send_request(&shard, caller, request).await;
-        assert!(
-            matches!(response, LedgerResponse::Rejected(_)),
-            "{response:?}"
-        );
-    }
-
-    let outdated_view = shard.view.read().clone();
-    Arc::make_mut(&mut shard.view.write().topology).revision += 1;
-    shard.view = Arc::new(outdated_view.into());
-    shard.stop_replica(follower).await.expect("no failure");
-    shard.start_replica(follower).await;
-    let probe = build_relay(leader, &LedgerRequest::GetVoterStatus);
-    let response = send_request(&shard, "bank:bank-00", probe).await;
-    assert!(
-        matches!(response, LedgerResponse::NotLeader(None)),
-        "{response:?}"
-    );
 }

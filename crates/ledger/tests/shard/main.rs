@@ -10,6 +10,7 @@ mod lease_polls;
 mod outbox;
 mod policies;
 mod recovery;
+mod relay;
 mod requests;
 mod settings;
 mod slots;
