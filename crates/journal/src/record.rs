@@ -92,8 +92,6 @@ pub enum Outcome {
     LedgerUnavailable,
     DeadlinePassed,
     InvalidCandidates,
-    /// Only in imported audit lines.
-    OperatedCandidate,
     InvalidRequest,
     /// A recorded contribution has not left, and will be requested again.
     Deferred,

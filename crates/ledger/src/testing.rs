@@ -13,7 +13,7 @@ use bulwark_messages::ledger_api::{
 };
 use bulwark_types::{
     GROUP_SIZE,
-    batch::{BatchLease, BatchRow, EncryptedRequest},
+    batch::{BatchRow, EncryptedRequest},
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, InputLocation, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicyId},
@@ -24,7 +24,7 @@ use bytes::Bytes;
 
 pub use self::batches::{LENDER_COUNT, build_completion, build_row};
 use crate::{
-    command::{Command, CommandResult, LeaseCommand, LoggedReport, NewJob, Submission},
+    command::{Command, CommandResult, LoggedReport, NewJob, Submission},
     state::{Event, JobKey, LedgerState, LoggedJob},
     store::TerminalEntry,
 };
@@ -302,19 +302,6 @@ impl TestLog {
             route_revision: 0,
             job: LoggedJob::new(&job, Some(inputs)).into(),
         }
-    }
-
-    /// Returns the command that grants `lease`, with a skew bound of 100 ms. A row is new unless its job is live.
-    pub fn build_lease_command(&self, lease: BatchLease) -> Command {
-        let rows = lease.rows.iter().map(|index| &lease.header.rows[index]);
-        Command::GrantLease(LeaseCommand {
-            new_jobs: rows.map(|row| self.build_new_job(row)).collect(),
-            book_claims: vec![None; lease.inputs.len()],
-            fee_cents: FEE_CENTS,
-            clock_skew_bound_ms: 100,
-            reserved_end: lease.blocks.end,
-            lease: lease.into(),
-        })
     }
 
     /// Returns the facts with which `row` is admitted, or `None` if its job is live.

@@ -287,11 +287,6 @@ impl Book {
         self.totals.row_count as usize
     }
 
-    /// Returns the current number of loans with an unreadable holder.
-    pub fn get_unattributed_loan_count(&self) -> usize {
-        self.totals.unattributed_loan_count as usize
-    }
-
     /// Returns whether the book currently has no row.
     pub fn is_empty(&self) -> bool {
         self.get_row_count() == 0

@@ -43,13 +43,6 @@ pub enum CallError {
     Unanswered,
 }
 
-impl CallError {
-    /// Returns whether the peer may have acted on the request.
-    pub fn is_outcome_unknown(&self) -> bool {
-        !matches!(self, Self::NotSent(_))
-    }
-}
-
 /// A certificate or key is unusable.
 #[derive(Debug, thiserror::Error)]
 pub enum IdentityError {

@@ -45,11 +45,6 @@ const CHAINED_MARKER_END: usize = CHAINED_SEED_LENGTH + 6;
 /// The end of a request digest, which tells the version that derived it.
 const VERSION_TAG_LENGTH: usize = 12;
 
-/// The text of a secret key is malformed.
-#[derive(Debug, thiserror::Error)]
-#[error("a secret key must be 64 hexadecimal digits")]
-pub struct ParseSecretError;
-
 impl fmt::Debug for RootSecret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("RootSecret(..)")
