@@ -109,8 +109,8 @@ fn flood_of_one_bank_is_bounded_and_displaces_no_input_of_another() {
     );
 }
 
-#[test]
-fn coordinator_reports_no_signature_with_a_wrong_share() {
+/// Runs one job in which the first `wrong_count` signature shares of one member of its first plan are wrong.
+fn run_with_wrong_shares(mut wrong_count: usize) -> World {
     let mut world = World::start(1, 1);
     let (coordinator, member) = (world.get_coordinator(), world.get_follower(1));
     world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
@@ -118,20 +118,38 @@ fn coordinator_reports_no_signature_with_a_wrong_share() {
     let answers = Rc::<RefCell<Vec<_>>>::default();
     let record = answers.clone();
     world.filter = Box::new(move |sender, _, message| match message {
-        Message::Batch(id, BatchMessage::Answer(RowAnswer::Signed(shares))) if sender == member => {
+        Message::Batch(id, BatchMessage::Answer(RowAnswer::Signed(shares)))
+            if sender == member && wrong_count > 0 =>
+        {
+            wrong_count -= 1;
             record.borrow_mut().push((*id, shares.clone()));
             false
         }
         _ => true,
     });
     world.submit_job();
-    world.run_for(to_duration(20));
-    let (id, mut shares) = answers.take().remove(0);
-    shares[0].share[0] ^= 1;
-    let message = Message::Batch(id, BatchMessage::Answer(RowAnswer::Signed(shares)));
-    deliver_message(&mut world, member, coordinator, message);
-    world.filter = Box::new(|_, _, _| true);
-    world.assert_no_double_work(200);
+    let mut delivered_count = 0;
+    for _ in 0..1000 {
+        world.run_for(to_duration(1));
+        for (id, mut shares) in answers.take() {
+            shares[0].share[0] ^= 1;
+            let message = Message::Batch(id, BatchMessage::Answer(RowAnswer::Signed(shares)));
+            deliver_message(&mut world, member, coordinator, message);
+            delivered_count += 1;
+        }
+    }
+    assert!(delivered_count > 0);
+    world
+}
+
+#[test]
+fn coordinator_reports_no_signature_with_a_wrong_share() {
+    run_with_wrong_shares(1).assert_no_double_work(200);
+}
+
+#[test]
+fn job_succeeds_although_every_signature_share_of_one_member_is_wrong() {
+    run_with_wrong_shares(usize::MAX).assert_no_double_work(1000);
 }
 
 /// Returns how many members sign the rejection of a valid job whose lease the coordinator sends after

@@ -21,6 +21,7 @@ use bulwark_messages::{
 use bulwark_sealing::{Sealer, testing::TestCluster};
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy, BatchRow, WrappedKey},
+    book::BookClaim,
     borrower_id::{BorrowerId, PositionQuery},
     ids::{BankId, Digest, GroupId, JobId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
@@ -47,6 +48,10 @@ pub const UNIT_TIME: Duration = Duration::from_secs(10 * 24 * 3600);
 const GRID_STEP: u32 = 10_000;
 const GRID_POLICY_DIGEST: Digest = Digest([2; 32]);
 const START_TIME: Timestamp = Timestamp(1_000_000_000);
+const BOOK_CLAIM: BookClaim = BookClaim {
+    as_of: START_TIME,
+    digest: [4; 6],
+};
 
 /// One row of a request by bank 1.
 #[derive(Clone, Copy)]
@@ -259,6 +264,7 @@ impl TestAgent {
     }
 
     /// Asserts that the voted input has been sent, and has the position of exactly the rows without a failure.
+    /// Its vote must name the book.
     pub async fn request_vote(&self, checks: &[Check], (request, keys): &Request) -> Vote {
         let vote = self.contributor.seal_positions(self, request, keys).await;
         let positions = Vec::from_iter(checks.iter().enumerate().map(|(index, check)| {
@@ -285,6 +291,10 @@ impl TestAgent {
         let input =
             (vote.input_digest).map(|digest| self.contributor.find_input(SHARD, digest).unwrap());
         assert!(input == expected_input, "the input contradicts {vote:?}");
+        assert!(
+            input.is_none() || vote.book_claim == Some(BOOK_CLAIM),
+            "the vote lacks the claim of its book"
+        );
         let sent_inputs = self.sent_inputs.borrow();
         let recipients =
             (sent_inputs.iter()).filter(|(_, _, digest)| Some(*digest) == vote.input_digest);
@@ -414,6 +424,7 @@ impl Host for TestAgent {
             (rows.iter()).map(|row| get_amounts(row.applicants.iter().map(get_number).sum()));
         Ok(Positions {
             amounts: Vec::from_iter(amounts).into(),
+            book_claim: Some(BOOK_CLAIM),
             ..Positions::default()
         })
     }

@@ -1,6 +1,6 @@
 //! The budget stores and audit files of earlier releases. The cluster tests open their real files.
 
-use std::{fs, path::Path};
+use std::{fs, ops::Range, path::Path};
 
 use bulwark_journal::Denial;
 use bulwark_types::{ids::compute_sha256, time::Timestamp};
@@ -23,11 +23,29 @@ fn write_store(agent: &TestAgent, keyspace_name: &str, entries: Vec<(Vec<u8>, Ve
     }
 }
 
-/// Writes a store of a3fc69a in which borrower 1 had used two queries at `time`, one of them for job 7.
-fn write_store_v1(agent: &TestAgent, time: Timestamp) {
+/// Writes a store of a3fc69a in which each of `borrowers` had used two queries at `time`, one of them for job 7.
+fn write_buckets_v1(agent: &TestAgent, borrowers: Range<u32>, time: Timestamp) {
     let request = build_query(1, 7).request;
-    let value = encode((2.0f64, time, vec![(request.job_id, request.deadline)]));
-    write_store(agent, "buckets-v1", vec![(build_key(1).into(), value)]);
+    let value = encode((2.0f64, time.0, vec![(request.job_id.0, request.deadline.0)]));
+    let entries = borrowers.map(|borrower| (build_key(borrower).into(), value.clone()));
+    write_store(agent, "buckets-v1", entries.collect());
+}
+
+fn write_store_v1(agent: &TestAgent, time: Timestamp) {
+    write_buckets_v1(agent, 1..2, time);
+}
+
+/// Returns a link of the chain of commits in a store of 1ae7cd0.
+fn build_link(index: u32, commit_number: u64) -> (Vec<u8>, Vec<u8>) {
+    let key = [&[0xff; 8][..], &index.to_be_bytes()].concat();
+    (key, commit_number.to_le_bytes().into())
+}
+
+fn write_checkpoint(agent: &TestAgent, content: Vec<u8>) {
+    let mut checkpoint = encode(content);
+    checkpoint.resize(224, 0);
+    checkpoint.extend(compute_sha256(&checkpoint).0);
+    fs::write(agent.get_path("query-budget/checkpoint"), checkpoint).unwrap();
 }
 
 /// Writes a store of 1ae7cd0 in which borrower 1 has a base of one query, and a refundable charge for job 7.
@@ -43,12 +61,6 @@ fn write_store_v2(agent: &TestAgent, reserved_query_count: u32) {
         vec![(build_job_id(7), LEDGER_TIME, 3000u64, zero, 0u8)],
     ));
     let peak = encode((127u8, two, encode((0u64, None::<u32>, None::<u8>))));
-    let build_link = |index: u32| {
-        (
-            [&[0xff; 8][..], &index.to_be_bytes()].concat(),
-            1u64.to_le_bytes().into(),
-        )
-    };
     let peak_key = [&build_key(1)[..], &[1]].concat();
     write_store(
         agent,
@@ -56,22 +68,22 @@ fn write_store_v2(agent: &TestAgent, reserved_query_count: u32) {
         vec![
             (build_key(1).into(), bucket),
             (peak_key, peak),
-            build_link(0),
-            build_link(1),
+            build_link(0, 1),
+            build_link(1, 1),
         ],
     );
-    let mut checkpoint = encode(encode((
-        0u8,
-        1u64,
-        500u64,
-        START.uptime,
-        zero,
-        reserved_query_count,
-        false,
-    )));
-    checkpoint.resize(224, 0);
-    checkpoint.extend(compute_sha256(&checkpoint).0);
-    fs::write(agent.get_path("query-budget/checkpoint"), checkpoint).unwrap();
+    write_checkpoint(
+        agent,
+        encode((
+            0u8,
+            1u64,
+            500u64,
+            START.uptime,
+            zero,
+            reserved_query_count,
+            false,
+        )),
+    );
 }
 
 #[test]
@@ -89,6 +101,99 @@ fn version_1_opens_with_its_counts_whatever_the_wall_clock_shows() {
         assert_eq!(
             [1, 2].map(|borrower| agent.exhaust_budget(borrower)),
             [1, 3]
+        );
+    }
+}
+
+/// The import syncs after every 16,384 records.
+#[test]
+fn import_that_fails_after_its_first_sync_is_repeated_and_counts_each_query_once() {
+    const BORROWER_COUNT: u32 = 20_000;
+    let mut agent = TestAgent::create();
+    write_buckets_v1(&agent, 0..BORROWER_COUNT, START.wall_time);
+    let last_key = (0..BORROWER_COUNT).map(build_key).max().unwrap();
+    let last_borrower = (0..)
+        .find(|&borrower| build_key(borrower) == last_key)
+        .unwrap();
+    write_store(&agent, "buckets-v1", vec![(last_key.into(), vec![0])]);
+    agent.try_restart().unwrap_err();
+    assert!(
+        list_files(&agent.get_path("journal"))
+            .iter()
+            .any(|path| path.metadata().unwrap().len() > 100_000)
+    );
+
+    write_buckets_v1(&agent, last_borrower..last_borrower + 1, START.wall_time);
+    for parity in 0..2 {
+        agent.restart();
+        for borrower in (parity..BORROWER_COUNT).step_by(8) {
+            agent.charge_query(build_query(borrower, 7)).unwrap();
+            assert_eq!(agent.exhaust_budget(borrower), 1, "borrower {borrower}");
+        }
+        assert_eq!(agent.exhaust_budget(BORROWER_COUNT + parity), 3);
+    }
+}
+
+/// The import reads these records with types that the journal's own files also use. The bucket and the second
+/// checkpoint are those that the tests of 1ae7cd0 have pinned.
+#[test]
+fn bytes_of_1ae7cd0_keep_their_meaning() {
+    let decode_hex = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
+    // No base, and a refundable charge for job 7 with deadlines of up to 3 s, on a floor of 1.
+    let bucket = decode_hex(
+        "00 0000 01 00000000000000000000000000000007 8094ebdc03 b817 01000000000000f03fac02 00",
+    );
+    // The charge's first deadline is after 2 s.
+    let first_deadlines = [
+        decode_hex("7f 010000000000000040ac02"),
+        encode(encode((xxhash_rust::xxh3::xxh3_64(&bucket), vec![2000u64]))),
+    ];
+    // A peak of 2 under format 5, and one of 4 under the former format.
+    let peak = decode_hex("7f 010000000000000040ac02 10 00 0105 01 00 010000000000001040ac02");
+    // Both have two commits, the uptime of `START` and a floor of 1. The second reserves three queries.
+    for (checkpoint, expected_counts) in [
+        (
+            "00 02 9003 01c0843d 01000000000000f03fac02 00 01",
+            [4, 5, 2],
+        ),
+        (
+            "00 02 9003 01c0843d 01000000000000f03fac02 03 01",
+            [2, 2, 2],
+        ),
+    ] {
+        let mut agent = TestAgent::create();
+        agent.settings.limits.max_query_count = 5;
+        let entries = vec![
+            (build_key(1).into(), bucket.clone()),
+            ([&build_key(1)[..], &[0]].concat(), first_deadlines.concat()),
+            ([&build_key(4)[..], &[1]].concat(), peak.clone()),
+            build_link(0, 1),
+            build_link(1, 2),
+            build_link(2, 2),
+        ];
+        write_store(&agent, "buckets-v2", entries);
+        write_checkpoint(&agent, decode_hex(checkpoint));
+        // This restores one query, except of the reservation, which starts at the import.
+        agent.advance_time(6 * DAY_MS);
+        agent.restart();
+        let mut reformatted = build_query(3, 0);
+        (reformatted.keys.reduced_key, reformatted.keys.format_hash) = (build_key(4), Some(5));
+        let queries = [build_query(1, 0), build_query(2, 0), reformatted];
+        assert_eq!(
+            queries.map(|query| agent.exhaust_budget_of(query)),
+            expected_counts
+        );
+        let span = agent.list_refundable_charges(1)[0]
+            .list_spans()
+            .next()
+            .unwrap();
+        assert_eq!(
+            (span.job_id, span.since, span.last_deadline),
+            (
+                build_job_id(7),
+                LEDGER_TIME.add_ms(2000),
+                LEDGER_TIME.add_ms(3000)
+            )
         );
     }
 }
@@ -281,13 +386,8 @@ fn chain_that_has_wrapped_around_is_not_taken_for_damage() {
     for commit_count in LINK_COUNT - 2..=LINK_COUNT + 1 {
         let mut agent = TestAgent::create();
         write_store_v2(&agent, 0);
-        let build_link = |number: u64| {
-            let index = (number % LINK_COUNT) as u32;
-            (
-                [&[0xff; 8][..], &index.to_be_bytes()].concat(),
-                commit_count.min(number + 1).to_le_bytes().into(),
-            )
-        };
+        let build_link =
+            |number: u64| build_link((number % LINK_COUNT) as u32, commit_count.min(number + 1));
         write_store(
             &agent,
             "buckets-v2",

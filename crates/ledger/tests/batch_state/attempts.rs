@@ -2,7 +2,7 @@
 
 use bulwark_ledger::{
     command::{Command, CommandResult, RowRefusal::NotCollectable},
-    testing::build_completion,
+    testing::{build_completion, build_job},
 };
 use bulwark_messages::{
     lease_api::{ReleaseReason, RowRelease},
@@ -229,4 +229,47 @@ fn unit_is_refunded_only_if_its_bank_counted_in_no_lease_of_the_attempt() {
             assert_eq!(list_uses(9), [Unused; 3]);
         }
     }
+}
+
+#[test]
+fn second_application_of_a_job_takes_another_attempt_and_only_its_result_counts() {
+    let mut scenario = Scenario::new();
+    let rows = scenario.build_rows(0..1, 3000);
+    let first = scenario.lease_rows(GROUPS[0], &rows);
+    scenario.advance_time(800);
+    let mut request = scenario.build_request(GROUPS[1], &rows);
+    request.header.rows[0].attempt = first.header.rows[0].attempt;
+    assert_eq!(
+        scenario.assign_leases(request).refusals,
+        [(0, NotCollectable)]
+    );
+
+    let second = scenario.lease_rows(GROUPS[1], &rows);
+    let headers = [&first, &second].map(|lease| lease.build_job_header(0).unwrap());
+    assert_ne!(headers[0].subject, headers[1].subject);
+    scenario.complete_row(&first, 0);
+    scenario.complete_row(&second, 0);
+    let record = &scenario.append_tick(1)[0].record;
+    assert_eq!(record.header, headers[1]);
+    assert!(matches!(&record.state, JobState::Completed { result, .. }
+        if (result.group, result.attempt) == (GROUPS[1], 1)));
+}
+
+#[test]
+fn live_job_of_an_earlier_release_gets_no_lease_and_is_refunded() {
+    let mut scenario = Scenario::new();
+    let rows = scenario.build_rows(0..1, 3000);
+    let job = build_job(0, BANK, &GROUPS, rows[0].deadline, 8);
+    let result = scenario.apply_command(Command::Submit(scenario.log.build_submission(job)));
+    assert_eq!(result, CommandResult::Admitted);
+    for _ in 0..25 {
+        scenario.advance_time(100);
+        assert_eq!(scenario.list_collectable_jobs(), []);
+        let assignment = scenario.assign_leases(scenario.build_request(GROUPS[0], &rows));
+        assert_eq!(assignment.refusals, [(0, NotCollectable)]);
+    }
+    let state = &scenario.append_tick(1000)[0].record.state;
+    assert!(matches!(state, JobState::Expired { .. }), "{state:?}");
+    let account = scenario.log.state.get_account(BANK);
+    assert_eq!((account.held_cents, account.refunded_count), (0, 1));
 }

@@ -118,16 +118,15 @@ fn banks_that_are_cut_from_the_leader_contribute_through_a_follower() {
         .for_each(|answer| assert_eq!(list_missing_banks(answer.result), []));
 }
 
-#[test]
-fn vote_from_an_outdated_book_never_counts() {
-    const fn build_claim(as_of_ms: u64) -> BookClaim {
-        BookClaim {
-            as_of: Timestamp(as_of_ms),
-            digest: [0; 6],
-        }
+const fn build_claim(as_of_ms: u64) -> BookClaim {
+    BookClaim {
+        as_of: Timestamp(as_of_ms),
+        digest: [0; 6],
     }
-    let mut world = World::new(1, 1);
-    world.view.banks.get_mut(&LENDER).unwrap().book = BookRecord {
+}
+
+fn build_book_record() -> BookRecord {
+    BookRecord {
         newest: Some(NewestBook {
             claim: build_claim(2),
             key_id: 0,
@@ -135,7 +134,33 @@ fn vote_from_an_outdated_book_never_counts() {
         history: Some(0),
         is_confirmed: true,
         ..BookRecord::default()
+    }
+}
+
+#[test]
+fn input_is_leased_with_the_book_claim_of_its_own_vote_whatever_the_submitter_claims() {
+    let mut world = World::new(2, 1);
+    world.view.banks.get_mut(&LENDER).unwrap().book = build_book_record();
+    world.script = Box::new(|exchange| {
+        exchange.edit_vote = match (exchange.kind, exchange.agent.bank, exchange.agent.index) {
+            (InputKind::Applications, ..) => |vote| vote.book_claim = Some(build_claim(3)),
+            (_, LENDER, 0) => |vote| vote.book_claim = Some(build_claim(1)),
+            (_, LENDER, _) => |vote| vote.book_claim = Some(build_claim(2)),
+            _ => |_| {},
+        };
+    });
+    measure_complete_check_ms(&mut world);
+    let agent = AgentId {
+        bank: LENDER,
+        index: 1,
     };
+    assert_eq!(world.book_claims, [(agent, build_claim(2))]);
+}
+
+#[test]
+fn vote_from_an_outdated_book_never_counts() {
+    let mut world = World::new(1, 1);
+    world.view.banks.get_mut(&LENDER).unwrap().book = build_book_record();
     world.script = Box::new(|exchange| {
         if exchange.agent.bank == LENDER {
             exchange.edit_vote = match exchange.time_ms < 2400 {

@@ -2,7 +2,7 @@
 
 use bulwark_messages::{agent_api::ContributionFailureReason as Reason, batch_api::RowFailure};
 use bulwark_sequencer::{AgentStatus, RowError};
-use bulwark_types::ids::BankId;
+use bulwark_types::{batch::InputKind, ids::BankId};
 
 use crate::world::*;
 
@@ -110,6 +110,35 @@ fn outage_of_every_agent_makes_a_bank_missing_at_once_and_a_refusal_takes_preced
             (LENDER, Reason::BudgetExhausted)
         );
     }
+}
+
+#[test]
+fn outage_omits_only_its_own_bank_and_only_from_the_rows_of_its_vote() {
+    let mut world = World::new(1, 1);
+    world.script = Box::new(|exchange| {
+        let key = match exchange.kind {
+            InputKind::Positions if exchange.agent.bank == LENDER => 1,
+            InputKind::Positions => return,
+            InputKind::Applications => 2,
+        };
+        let outage = RowFailure::Unavailable(build_cause(Reason::SourceUnavailable));
+        exchange.failures.insert(key, outage);
+    });
+    let keys = [(); 4].map(|()| world.submit_check());
+    world.run_until_answered();
+    let missing_banks = keys.map(|key| {
+        let result = world.answers[&key].result.clone();
+        result.is_ok().then(|| list_missing_banks(result))
+    });
+    assert_eq!(
+        missing_banks,
+        [Some(vec![]), Some(vec![LENDER]), None, Some(vec![])]
+    );
+    assert_eq!(
+        world.count_calls(|exchange| exchange.asks_positions(SUBMITTER)),
+        1
+    );
+    assert_eq!(list_missing_banks(world.run_check().1), []);
 }
 
 #[test]

@@ -18,6 +18,7 @@ use bulwark_types::{
         ApplicationFacts, BatchHeader, BatchId, BatchLease, EncryptedBorrower, EncryptedRequest,
         InputKind, RowSet, VerdictNonce, WrappedKey,
     },
+    book::BookClaim,
     ids::{AgentId, BankId, Digest, GroupId, JobId, ShardId},
     job::{BlockRange, JobHeader},
     options::Priority,
@@ -100,6 +101,8 @@ pub struct World {
     pub exchanges: Vec<Exchange>,
     pub answers: BTreeMap<u32, Answer>,
     pub lease_count: usize,
+    /// The book claims of the leased inputs.
+    pub book_claims: Vec<(AgentId, BookClaim)>,
     /// The distinct buffers with which requests for positions have started.
     pub frames: BTreeMap<*const u8, bytes::Bytes>,
     responses: BTreeMap<(u64, usize), (CallId, Option<Vote>)>,
@@ -168,6 +171,7 @@ impl World {
             exchanges: Vec::new(),
             answers: BTreeMap::new(),
             lease_count: 0,
+            book_claims: Vec::new(),
             frames: BTreeMap::new(),
             responses: BTreeMap::new(),
             leased_rows: BTreeSet::new(),
@@ -463,6 +467,12 @@ impl World {
     /// Checks that each input was sealed for the header that the lease names, and counts only where its agent has agreed.
     fn check_lease(&mut self, ready: ReadyRows<u32>) {
         self.lease_count += 1;
+        (self.book_claims).extend(
+            ready
+                .inputs
+                .iter()
+                .filter_map(|&(input, claim)| Some((input.agent, claim?))),
+        );
         let lease = BatchLease {
             token: Default::default(),
             rows: ready.rows.iter().map(|row| row.0).collect(),
