@@ -860,7 +860,8 @@ fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an
         scenario.submit_job(100, 3000);
         scenario.0.is_new_term = true;
         let expired = scenario.decide_job(60_000);
-        (scenario.0).append_entry(1, &[scenario.0.state.build_loss_report(reporter, time)]);
+        let report = scenario.0.state.build_loss_report(reporter, time, None);
+        scenario.0.append_entry(1, &[report]);
         assert!(!scenario.0.state.is_lost(&expired));
         scenario.start_epoch();
         let state = &scenario.0.state;
@@ -877,6 +878,29 @@ fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an
             (state.count_callbacks(), state.get_lost_entry_time(reporter)),
             (2 - lost_count, None)
         );
+    }
+}
+
+/// A new leader serves an agent before or after its own first entry.
+#[test]
+fn a_rollback_is_announced_from_the_last_kept_entry() {
+    for (has_earlier_gap, is_gap_open) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut scenario = Scenario::new();
+        scenario.turn_on_version(6);
+        scenario.0.is_new_term = has_earlier_gap;
+        scenario.append_tick(100);
+        scenario.append_tick(100);
+        let kept_time = scenario.0.now;
+        if !is_gap_open {
+            scenario.0.is_new_term = true;
+            scenario.append_tick(60_000);
+        }
+        let state = &scenario.0.state;
+        let open_gap_start = is_gap_open.then_some(kept_time);
+        let report = state.build_loss_report(BANK, kept_time.add_ms(500), open_gap_start);
+        assert_eq!(state.find_rollback_time(&[report]), Some(kept_time));
     }
 }
 

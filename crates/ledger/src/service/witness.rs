@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use bulwark_consensus::Position;
 use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerResponse};
-use bulwark_types::{ids::AgentId, record::RecordId};
+use bulwark_types::{ids::AgentId, record::RecordId, time::Timestamp};
 
 use super::{Ledger, RequestError};
 use crate::{command::Command, epoch::build_position};
@@ -74,6 +74,16 @@ impl Ledger {
         Ok(!has_entry())
     }
 
+    /// Returns the time of the last applied entry, unless it is of this leader's term.
+    fn find_open_gap_start(&self) -> Option<Timestamp> {
+        let (index, time) = {
+            let state = &self.shared.core.lock().state;
+            (state.index, state.time)
+        };
+        let term = self.replica.find_position(index).map(|last| last.term);
+        (term != Some(self.status.borrow().term)).then_some(time)
+    }
+
     async fn check_former_entry(
         &self,
         agent: AgentId,
@@ -105,7 +115,9 @@ impl Ledger {
         let logged_time = self.shared.core.lock().state.get_lost_entry_time(bank);
         if logged_time.is_none_or(|logged_time| time < logged_time) {
             tracing::error!(%agent, %position, %time, "an agent has seen a committed entry that this shard lacks");
-            let report = self.shared.core.lock().state.build_loss_report(bank, time);
+            let open_gap_start = self.find_open_gap_start();
+            let report =
+                (self.shared.core.lock().state).build_loss_report(bank, time, open_gap_start);
             self.propose_command(report).await?;
         }
         Ok(true)

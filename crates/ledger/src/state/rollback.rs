@@ -42,9 +42,17 @@ impl LedgerState {
     }
 
     /// Returns the report that an agent of `bank` has seen an entry with `time`, which the log lacks.
-    pub fn build_loss_report(&self, bank: BankId, time: Timestamp) -> Command {
-        let gap = self.find_term_gap(time).or(self.term_gaps.last());
-        let lost_since = gap.map_or(time, |gap| gap.start.min(time));
+    /// `open_gap_start` is the time of the last entry, if the present leader has appended none yet.
+    pub fn build_loss_report(
+        &self,
+        bank: BankId,
+        time: Timestamp,
+        open_gap_start: Option<Timestamp>,
+    ) -> Command {
+        let gap_start = (self.find_term_gap(time).map(|gap| gap.start))
+            .or(open_gap_start)
+            .or(self.term_gaps.last().map(|gap| gap.start));
+        let lost_since = gap_start.map_or(time, |start| start.min(time));
         Command::RecordLostEntry {
             bank,
             time,
