@@ -15,3 +15,25 @@ The cluster tests ran one at a time, in 437 s on 16 busy cores. With one cluster
 
 `a_local_cluster_renews_expired_certificates` failed 8 of 40 runs on a busy host. Its set-up installed a certificate that expires at the next full second, and
 `install` now refuses an expired one. It copies the file instead; its assertions are unchanged.
+
+## Two refused runs of CI
+
+CI failed twice on commits that had passed before: once somewhere in the client suite, whose message was lost, and once on [a real bug](bugs/rollback-announced-too-late.md).
+Only the end of a run's output is kept, and a backtrace filled it. `scripts/test` now ends with each failed assertion.
+
+**Idle clusters filled the client suite's cores.** An idle cluster of the test profile takes 0.6 to 1 core, mostly for the replicas' heartbeats. Each of two pytest processes kept the shared cluster and the PostgreSQL cluster until
+its end, and some tests start a third. Four such clusters took 3.6 cores, and the suite had 4. The PostgreSQL cluster now ends with its module, and the suites run in three stages:
+
+| Suite | Cores before | Cores now |
+|---|---|---|
+| `cluster`, `faults` | 23 for 8 clusters and 2 fault runs, and then the simulations | 21 for 7 clusters, and 11 for 2 fault runs |
+| `processes`, three at a time | 5 | 8 |
+| `client`, two at a time | 4 | 8 |
+
+These races were found by reading, and were not seen to fail:
+
+| Test | Race | Change |
+|---|---|---|
+| `test_slow_check_is_logged_with_the_bank_that_it_waited_for`, `test_client_leaves_a_paused_or_dead_agent` | SIGSTOP and SIGKILL are asynchronous, so the agent could still answer | They wait for the stop or the exit |
+| Every client test that restarts an agent | A closed admin port does not show that the process has released its other ports and its lock | `stop_agent` waits for the exit |
+| `test_query_budget_survives_a_crash_and_is_audited`, `test_reference_finds_its_jobs_and_only_the_submitter_has_it` | A running process renames a file between the listing and the read | `read_files` skips a file that no longer exists |

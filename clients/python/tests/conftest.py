@@ -44,7 +44,7 @@ def server() -> Iterator[Server]:
         yield server
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def source(
     tmp_path_factory: pytest.TempPathFactory, shared_receiver: WebhookReceiver
 ) -> Iterator[Source]:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import ssl
 import subprocess
@@ -66,6 +67,36 @@ def replace_file(path: Path, text: str) -> None:
     temporary_path = path.with_suffix(".new")
     temporary_path.write_text(text)
     temporary_path.replace(path)
+
+
+def read_files(directory: Path) -> list[bytes]:
+    """Returns the content of each file below `directory`, where running processes replace files."""
+    contents = []
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with suppress(FileNotFoundError):
+                contents.append(Path(parent, name).read_bytes())
+    return contents
+
+
+def stop_process(pid: int, signal_number: int = signal.SIGKILL) -> None:
+    """Returns once the process has ended, and so has closed its ports and released its locks."""
+    with open(os.pidfd_open(pid)) as pidfd:
+        os.kill(pid, signal_number)
+        assert select.select([pidfd], [], [], WAIT_TIMEOUT_SECONDS)[0], f"process {pid} still runs"
+
+
+def pause_process(pid: int) -> None:
+    """Returns once SIGSTOP, which is asynchronous, has reached every thread."""
+
+    def is_stopped() -> bool:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            threads = Path(f"/proc/{pid}/task").glob("*/stat")
+            return all(path.read_text().rpartition(") ")[2][0] in "TZ" for path in threads)
+        return False
+
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(is_stopped, f"process {pid} is stopped")
 
 
 @dataclass
@@ -163,9 +194,8 @@ class Bank:
     def stop_agent(self, signal_number: int = signal.SIGKILL) -> int | None:
         """Returns the exit status, if this object started the agent."""
         if self.pid is not None:
-            os.kill(self.pid, signal_number)
+            stop_process(self.pid, signal_number)
             self.pid = None
-        wait_until(lambda: self.get_readiness_status() is None, f"{self.id} has stopped")
         return self.child.wait() if self.child else None
 
     def start_agent(self) -> None:

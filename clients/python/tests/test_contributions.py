@@ -13,6 +13,7 @@ from support import (
     Bank,
     Cluster,
     generate_id,
+    read_files,
     replace_file,
     run_check,
     submit_check,
@@ -75,8 +76,8 @@ def test_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Ba
         ("bank-00", "budget_exhausted"),
         ("bank-01", "contributed"),
     }
-    for path in contributor.data_directory.rglob("*"):
-        assert path.is_dir() or borrower_id.encode() not in path.read_bytes()
+    contents = read_files(contributor.data_directory)
+    assert contents and not any(borrower_id.encode() in content for content in contents)
 
 
 def test_neither_a_crash_nor_a_graceful_stop_charges_a_query(cluster: Cluster, bank: Bank) -> None:

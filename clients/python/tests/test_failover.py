@@ -14,7 +14,15 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from support import WebhookReceiver, generate_id, run_check, start_cluster, submit_check
+from support import (
+    WebhookReceiver,
+    generate_id,
+    pause_process,
+    run_check,
+    start_cluster,
+    stop_process,
+    submit_check,
+)
 
 from bulwark_client import ApiError, Client, OutcomeLostError, OutcomeUnknownError
 
@@ -28,7 +36,7 @@ def test_client_leaves_a_paused_or_dead_agent(tmp_path: Path, receiver: WebhookR
         pids = {process["name"]: process["pid"] for process in manifest["processes"]}
         bank, key = manifest["banks"][0], generate_id()
         with Client(bank["urls"], bank["api_token"]) as client:
-            os.kill(pids["bank:bank-00"], signal.SIGSTOP)
+            pause_process(pids["bank:bank-00"])
             try:
                 job = run_check(client, "bank-01", idempotency_key=key, borrower_id="b-1")
             finally:
@@ -36,7 +44,7 @@ def test_client_leaves_a_paused_or_dead_agent(tmp_path: Path, receiver: WebhookR
             assert job.state == "succeeded"
             assert job.decided_at is not None
 
-            os.kill(pids["bank:bank-00:1"], signal.SIGKILL)
+            stop_process(pids["bank:bank-00:1"])
             assert submit_check(client, "bank-01", idempotency_key=key, borrower_id="b-1") == job
             receiver.wait_for_callbacks(job.job_id)
             statement = client.get_statement()
@@ -47,7 +55,7 @@ def test_client_leaves_a_paused_or_dead_agent(tmp_path: Path, receiver: WebhookR
         # A connection that was refused has saved nothing, so a later refusal is final.
         with Client(bank["urls"][::-1], bank["api_token"]) as client:
             cluster.banks[2].stop_agent()
-            os.kill(pids["bank:bank-02:1"], signal.SIGKILL)
+            stop_process(pids["bank:bank-02:1"])
             with pytest.raises(ApiError) as raised:
                 submit_check(client, "bank-02", timeout_ms=300)
             assert (raised.value.status, raised.value.reason) == (424, "no_answer")

@@ -19,6 +19,7 @@ from support import (
     Cluster,
     WebhookReceiver,
     generate_id,
+    pause_process,
     replace_file,
     run_check,
     wait_until,
@@ -70,7 +71,7 @@ def test_slow_check_is_logged_with_the_bank_that_it_waited_for(cluster: Cluster)
     bank, slow_pid = cluster.banks[0], cluster.banks[4].pid
     assert slow_pid is not None
     headers = {"Idempotency-Key": generate_id(), "Request-Id": generate_id()}
-    os.kill(slow_pid, signal.SIGSTOP)
+    pause_process(slow_pid)
     threading.Timer(1.5, os.kill, [slow_pid, signal.SIGCONT]).start()
     document = post_check(bank, headers, wait_ms=JOB_TIMEOUT_MS).json()
     line = wait_until(lambda: find_log_line(bank, headers["Request-Id"]), "the check is logged")

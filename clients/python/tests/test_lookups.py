@@ -1,7 +1,7 @@
 """Finding jobs by idempotency key and by reference, and listing the member banks."""
 
 import pytest
-from support import Bank, Cluster, WebhookReceiver, generate_id, run_check, submit_check
+from support import Bank, Cluster, WebhookReceiver, generate_id, read_files, run_check, submit_check
 
 from bulwark_client import ApiError, verify_job
 
@@ -53,9 +53,10 @@ def test_reference_finds_its_jobs_and_only_the_submitter_has_it(
     assert [job["job_id"] for job in page["jobs"]] == [second_job.job_id]
     assert secret_text.encode() in receiver.wait_for_callbacks(second_job.job_id)[0].body
     assert "reference" in verify_job(first_job, bank.client.get_jwks()).unsigned_members
-    logs = list(cluster.manifest_file.parent.rglob("raft/*"))
-    assert any(bytes.fromhex(first_job.job_id) in path.read_bytes() for path in logs)
-    assert not any(secret_text.encode() in path.read_bytes() for path in logs)
+    directories = cluster.manifest_file.parent.glob("ledger-*/data/raft")
+    logs = [content for directory in directories for content in read_files(directory)]
+    assert any(bytes.fromhex(first_job.job_id) in content for content in logs)
+    assert not any(secret_text.encode() in content for content in logs)
 
 
 def test_reference_is_bounded_and_part_of_the_request(bank: Bank) -> None:

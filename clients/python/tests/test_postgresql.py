@@ -28,6 +28,7 @@ from postgresql import (
 from support import (
     CSV_HEADER,
     WebhookReceiver,
+    read_files,
     replace_file,
     start_cluster,
     submit_check,
@@ -180,10 +181,7 @@ def test_text_of_the_server_reaches_no_log_and_no_readiness(
         monkeypatch.undo()
         source.assert_unavailable("42501") if level == "EXCEPTION" else source.assert_working()
         outputs = [source.get_readiness().encode(), read_metrics(source).encode()]
-        for path in source.contributor.data_directory.rglob("*"):
-            # The agent replaces files while it runs.
-            with suppress(FileNotFoundError, IsADirectoryError):
-                outputs.append(path.read_bytes().rstrip(b"\0"))
+        outputs += [data.rstrip(b"\0") for data in read_files(source.contributor.data_directory)]
     log = source.contributor.read_log()[log_offset:]
     marker = b"owes 87654321"
     patterns = [marker, marker.hex().encode(), ", ".join(map(str, marker)).encode()]
