@@ -1,10 +1,11 @@
-"""The manual's links, the paths that source files cite, and the tests that the manual names all exist."""
+"""The manual's links, the pages that source files cite, and the tests that it names all exist."""
 
+import os
 import re
-import subprocess
 from collections import Counter
 from collections.abc import Iterator
 from functools import cache
+from itertools import filterfalse
 from pathlib import Path
 
 import pytest
@@ -17,20 +18,27 @@ CITED_PATH = re.compile(r"\b(?:docs|journal)/[\w/-]+\.md(?:#[\w-]+)?")
 TEST_NAME = re.compile(r"`([a-z][a-z0-9]*(?:_[a-z0-9]+)+)`")
 FUNCTION_NAME = re.compile(r"\b(?:fn|def) (\w+)")
 SOURCE_SUFFIXES = (".rs", ".py")
+TEXT_SUFFIXES = (*SOURCE_SUFFIXES, ".md", ".toml", ".ts", ".yml")
+TOP_DIRECTORIES = ("benchmarks", "clients", "crates", "deploy", "docs", "journal", "tests")
+GENERATED_DIRECTORY = re.compile(r"\..*|__pycache__|build|dist|node_modules|target")
 
 
 @cache
-def list_tracked_files() -> list[Path]:
-    output = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT_DIRECTORY, text=True)
-    paths = (ROOT_DIRECTORY / name for name in output.split("\0"))
-    return [path for path in paths if path.is_file()]
+def list_project_files() -> list[Path]:
+    """Returns the project's Markdown, source and configuration files, and its scripts."""
+    paths = list(ROOT_DIRECTORY.glob("*.md"))
+    for top_directory in TOP_DIRECTORIES:
+        for directory, subdirectories, names in os.walk(ROOT_DIRECTORY / top_directory):
+            subdirectories[:] = filterfalse(GENERATED_DIRECTORY.fullmatch, subdirectories)
+            paths += [Path(directory, name) for name in names if name.endswith(TEXT_SUFFIXES)]
+    return paths + [path for path in (ROOT_DIRECTORY / "scripts").iterdir() if path.is_file()]
 
 
 def list_manual_pages() -> list[Path]:
     """Returns the Markdown files, except for the journal's entries, which describe past commits."""
     return [
         path
-        for path in list_tracked_files()
+        for path in list_project_files()
         if path.suffix == ".md"
         and (path.name == "README.md" or not path.is_relative_to(ROOT_DIRECTORY / "journal"))
     ]
@@ -63,7 +71,7 @@ def list_function_names(location: Path) -> set[str]:
     """Returns the functions in the source file or directory `location`."""
     return {
         name
-        for path in list_tracked_files()
+        for path in list_project_files()
         if path.suffix in SOURCE_SUFFIXES and path.is_relative_to(location)
         for name in FUNCTION_NAME.findall(path.read_text())
     }
@@ -106,9 +114,9 @@ def test_index_links_every_page() -> None:
 def test_every_page_that_source_files_cite_exists() -> None:
     citations = [
         (path, target)
-        for path in list_tracked_files()
+        for path in list_project_files()
         if path.suffix != ".md"
-        for target in CITED_PATH.findall(path.read_text(errors="ignore"))
+        for target in CITED_PATH.findall(path.read_text())
     ]
     missing_pages = [
         f"{path.relative_to(ROOT_DIRECTORY)}: {target}"
