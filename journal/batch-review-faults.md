@@ -29,13 +29,13 @@ On paper; nothing was run. *Gap* means that the design is silent, and the sequen
 **9. A rejected row is opened (P4, argument 3; gap).** `Start` has row R. A slot move commits first, so R is not admitted, and gets its job in another shard. `Commit` is lost, and the coordinator plans from its poll. `BatchLease.rows` still has R, and must, for the digest and block offsets. R gets a second verdict and signature.
 *Fix:* a `CommittedLease { lease, admitted_rows }` in snapshots, polls and plans. Only that type permits an opening.
 
-**10. Requests become permanent (P6).** `EncryptedRequest` enters the log, so also backups, `epoch-N/` and issue 39's archive. Rotation keeps every former root secret. A later theft of that file reveals the borrower IDs and amounts of all archived checks. Today backups have no sealed input, and no replica stores an encrypted borrower ID.
+**10. Requests become permanent (P6).** `EncryptedRequest` enters the log, so also backups, `epoch-N/` and the planned archive. Rotation keeps every former root secret. A later theft of that file reveals the borrower IDs and amounts of all archived checks. Today backups have no sealed input, and no replica stores an encrypted borrower ID.
 *Fix:* the log's checksums cover only its digest, and backups and the archive omit the bytes. A recovery ends live jobs anyway.
 
 **11. The upgrade and rotation break callbacks (P1, P4; gap).** An upgraded agent submits. Its older sibling takes the callback lease, and derives `verdict_key` without the nonce. An older contributor sends timely heartbeats and never votes, so every check gets 424. A job that is live at the switch has no `EncryptedRequest`. In a rotation, agent A submits under secret 1, and its sibling seals attempt 1 under secret 2: the commitments need different `request_key`s.
 *Fix:* a logged switch, once every process reports support; the former path drains for 60 s. `EncryptedRequest` names its secret, from which both keys derive. `admission_revision` is that of each lease's grant.
 
-**12. A leader's partition makes running banks missing (P8, issue 39).** The leader loses its links to seven banks, and keeps its quorum. Votes and heartbeats use those same links, so it "confirms" the outage. Every check gets 424; with six banks, every check is incomplete and charged. Today contributions bypass the leader.
+**12. A leader's partition makes running banks missing (P8).** The leader loses its links to seven banks, and keeps its quorum. Votes and heartbeats use those same links, so it "confirms" the outage. Every check gets 424; with six banks, every check is incomplete and charged. Today contributions bypass the leader.
 *Fix:* agents report to the followers too. The leader hands over to a replica that reaches more banks, or relays through it.
 
 **13. Abandoned work collides and accumulates (P8, memory).** A deposed leader starts token T. Its successor commits another lease with T. Members evaluate one lease per token, so they refuse it. No message aborts an uncommitted `Start`. `Input` has a sender-chosen `lifetime_ms` of up to 49 days, and no quota. A paused agent accumulates frames, and on resuming charges rows that have long been leased without it.
