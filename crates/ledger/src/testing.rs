@@ -163,7 +163,7 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
                 end,
             }],
             max_lease_count,
-            member_masks: Vec::new(),
+            ..Offer::default()
         },
         health: GroupHealth {
             live_members: [true; GROUP_SIZE],

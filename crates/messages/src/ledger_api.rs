@@ -817,6 +817,8 @@ pub struct Offer {
     /// At most [`MAX_MEMBER_MASK_COUNT`] sets of three members, which the leader uses in turn for
     /// first plans. Without any, it takes the first three live members.
     pub member_masks: Vec<u8>,
+    /// The stock up to which the coordinator refills, or 0 if it offers nothing.
+    pub max_pool_block_count: u64,
 }
 
 /// The number of sets of three members of a group.

@@ -62,7 +62,7 @@ define_stored_types! {
         discarded_block_count: u64,
     } defaults { seed_table_id: None };
     enum ReleaseReason = ledger_api::ReleaseReason { TriplesLost, Unsupported };
-    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 } defaults { member_masks: Vec::new() };
+    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 } defaults { member_masks: Vec::new(), max_pool_block_count: 0 };
     struct GroupReport = command::LoggedReport {
         term: u64,
         sequence: u64,

@@ -133,7 +133,7 @@ define_stored_types! {
         seed_table_id: Option<u64>,
     };
     enum ReleaseReason = ledger_api::ReleaseReason { TriplesLost, Unsupported };
-    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32, member_masks: Vec<u8> };
+    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32, member_masks: Vec<u8>, max_pool_block_count: u64 };
     struct RowCompletion = lease_api::RowCompletion { token: u64, row_index: u8, outcome: Outcome, signature: Bytes };
     struct RowRelease = lease_api::RowRelease { token: u64, rows: u64, reason: ReleaseReason, has_no_opened_verdict: bool };
     struct BatchReport = lease_api::BatchReport {

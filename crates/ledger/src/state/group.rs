@@ -52,7 +52,7 @@ pub(crate) struct Group {
     pub offer: Offer,
     pub report_sequence: Option<u64>,
     pub reported_at: Timestamp,
-    /// The largest range that the group has offered.
+    /// The largest range that the group has offered, but at most its present pool.
     pub peak_block_count: u64,
     pub health: GroupHealth,
     /// The blocks that earlier coordinators discarded.
@@ -148,6 +148,9 @@ impl Group {
         (self.offer, self.health) = (offer, health);
         let sizes = self.list_unleased().map(|range| range.end - range.start);
         self.peak_block_count = sizes.fold(self.peak_block_count, u64::max);
+        if self.offer.max_pool_block_count > 0 {
+            self.peak_block_count = self.peak_block_count.min(self.offer.max_pool_block_count);
+        }
     }
 
     pub fn is_offer_fresh(&self, now: Timestamp, parameters: &Parameters) -> bool {

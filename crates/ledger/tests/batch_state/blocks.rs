@@ -182,3 +182,22 @@ fn lease_of_a_single_job_takes_no_reserved_block() {
         .next();
     assert_eq!(lease.unwrap().blocks.start, started_blocks.end);
 }
+
+#[test]
+fn full_stock_follows_a_smaller_pool_and_outlasts_an_empty_one() {
+    let mut scenario = Scenario::new();
+    let small_count = STOCK_BLOCK_COUNT / 3;
+    for (max_pool_block_count, stock_block_count, expected_count) in [
+        (STOCK_BLOCK_COUNT, 1, STOCK_BLOCK_COUNT),
+        (0, 1, STOCK_BLOCK_COUNT),
+        (small_count, STOCK_BLOCK_COUNT, small_count),
+        (small_count, 1, small_count),
+    ] {
+        scenario.send_report(GROUPS[0], |report| {
+            report.offer.max_pool_block_count = max_pool_block_count;
+            report.offer.ranges[0].end = stock_block_count;
+        });
+        let capacity = scenario.get_capacity(GROUPS[0]);
+        assert_eq!(capacity.peak_block_count, expected_count);
+    }
+}

@@ -242,6 +242,8 @@ impl Coordinator {
                 member_masks: self.suggest_members(context, liveness, &assessment.ranges),
                 ranges: assessment.ranges,
                 max_lease_count: context.config.max_lease_count,
+                // A batch starts while one block is missing.
+                max_pool_block_count: pool_size + u64::from(context.config.batch_block_count),
             },
             false => Offer::default(),
         };
