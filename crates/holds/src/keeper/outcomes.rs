@@ -26,7 +26,18 @@ impl HoldKeeper {
         let claims = [claim.with_state(ClaimState::Withdrawn)];
         self.merge_claims(&claims);
         // No shard shows the refusal before the deadline, so it must outlast a restart.
-        self.replicate_claims(host, &claims).await.ok();
+        let is_replicated = self.replicate_claims(host, &claims).await.is_ok();
+        // A fenced sibling can have the claim, and join before the deadline.
+        if is_replicated && !self.has_every_sibling(host) {
+            self.commit_changes(host, &claims).await.ok();
+        }
+    }
+
+    /// Returns whether each of the bank's other agents has joined, and is not known to be fenced.
+    fn has_every_sibling(&self, host: &impl Host) -> bool {
+        let membership = &self.state.lock().membership;
+        let siblings = (membership.list_siblings()).filter(|&index| !membership.is_fenced(index));
+        siblings.count() + 1 >= usize::from(host.get_agent_count())
     }
 
     /// Waits for the end of the admitted job `job_id`, and records its outcome.
@@ -84,15 +95,8 @@ impl HoldKeeper {
                 }
                 join_all(calls).await;
             }
-            let unfenced_count = {
-                let membership = &self.state.lock().membership;
-                (siblings
-                    .iter()
-                    .filter(|&&index| !membership.is_fenced(index)))
-                .count()
-            };
             // A join that this read does not show looks up the jobs after their end.
-            if unfenced_count + 1 < usize::from(host.get_agent_count()) {
+            if !self.has_every_sibling(host) {
                 self.write_to_shards(host, Vec::new()).await.ok();
             }
             if self.state.lock().membership.get_known_epochs() == epochs {

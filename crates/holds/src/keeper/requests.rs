@@ -241,7 +241,7 @@ impl HoldKeeper {
     }
 
     /// Returns once `claims` outlast any disk, and every later vote has them.
-    async fn commit_changes(
+    pub(super) async fn commit_changes(
         &self,
         host: &impl Host,
         claims: &[Arc<Claim>],

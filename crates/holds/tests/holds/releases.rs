@@ -178,5 +178,9 @@ fn sibling_that_misses_a_refusal_does_not_count_its_claim() {
         assert_eq!(second.count_cents(0).await, None);
         world.restart_agent(0);
         assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+        world.cut_links.borrow_mut().clear();
+        world.restart_agent(1);
+        assert_eq!(world.get_process(1).count_cents(0).await, Some(0));
+        assert!(world.get_time() < submission.deadline);
     })
 }
