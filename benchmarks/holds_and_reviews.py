@@ -212,8 +212,9 @@ def main() -> None:
         ("rows", 1_000_000, "borrowers in the review's file"),
     ]:
         parser.add_argument(f"--{name}", type=int, default=default, help=description)
+    parser.add_argument("--capacity", type=float, help="checks per second, if it is known")
     options = parser.parse_args()
-    capacity = measure_capacity(options, 0)
+    capacity = options.capacity or measure_capacity(options, 0)
     if "holds" in options.subjects:
         print(f"change of the capacity: {measure_capacity(options, 100) / capacity - 1:+.1%}")
         # The review's run starts with the live load alone.

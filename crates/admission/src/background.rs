@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bulwark_types::{ids::BankId, time::Timestamp};
 
 use crate::{
-    constants::{BACKGROUND_WAIT_FRACTION, MAX_BACKGROUND_ROW_COUNT},
+    constants::{
+        BACKGROUND_HISTORY_MS, BACKGROUND_PAUSE_INTERVAL_MS, BACKGROUND_PAUSE_MS,
+        BACKGROUND_WAIT_FRACTION, MAX_BACKGROUND_ROW_COUNT,
+    },
     queue::RowDemand,
 };
 
@@ -74,5 +77,51 @@ impl<K: Copy + Ord> BackgroundQueue<K> {
         let overdue_rows = (self.bank_rows.values())
             .flat_map(|rows| rows.iter().take_while(|(wait_end, _)| *wait_end <= now));
         overdue_rows.map(|&(_, key)| key).collect()
+    }
+}
+
+/// The shortest delay of the shard without background rows. The pipeline's base delay does not follow a moderate
+/// rise, such as that of a slower network, and background rows would then never have room.
+///
+/// Invariant: it rises only after a pause of those rows, since it would otherwise follow the queue that they cause.
+#[derive(Default)]
+pub struct ForegroundDelay {
+    delay_ms: f64,
+    /// Of the previous and of the current period of [`BACKGROUND_HISTORY_MS`], so that a short fault raises nothing.
+    minimums_ms: [f64; 2],
+    period_start: Option<Timestamp>,
+    /// When a background row has last started beside another row.
+    released_at: Timestamp,
+    /// When `delay_ms` could last rise.
+    measured_at: Timestamp,
+}
+
+impl ForegroundDelay {
+    /// Records the delay of the latest results.
+    pub fn add_sample(&mut self, delay_ms: f64, now: Timestamp) {
+        let period_start = self.period_start.get_or_insert(now);
+        if now.get_ms_since(*period_start) >= BACKGROUND_HISTORY_MS {
+            (self.minimums_ms, *period_start) = ([self.minimums_ms[1], delay_ms], now);
+        }
+        self.minimums_ms[1] = self.minimums_ms[1].min(delay_ms);
+        self.delay_ms = self.delay_ms.min(delay_ms);
+        // The background rows take one delay to end, and the next rows take another.
+        if now.get_ms_since(self.released_at) as f64 >= 2.0 * delay_ms + BACKGROUND_PAUSE_MS {
+            (self.delay_ms, self.measured_at) = (self.minimums_ms[0].min(self.minimums_ms[1]), now);
+        }
+    }
+
+    pub fn record_release(&mut self, now: Timestamp) {
+        self.released_at = now;
+    }
+
+    /// Returns 0 until it has a history.
+    pub fn get_delay_ms(&self) -> f64 {
+        self.delay_ms
+    }
+
+    /// Returns whether background rows must start only on an idle shard, until the delay has been measured again.
+    pub fn needs_pause(&self, now: Timestamp) -> bool {
+        now.get_ms_since(self.measured_at) >= BACKGROUND_PAUSE_INTERVAL_MS
     }
 }

@@ -106,6 +106,13 @@ pub const MAX_PENDING_ROW_COUNT: usize = 1 << 16;
 /// Background rows may raise the delay to this multiple of the base delay, plus [`BACKGROUND_QUEUE_MS`].
 pub const BACKGROUND_DELAY_FACTOR: f64 = 1.4;
 pub const BACKGROUND_QUEUE_MS: f64 = 50.0;
+/// The same applies to the delay without them, up to this multiple, since that includes the live rows' queue.
+pub const MAX_FOREGROUND_DELAY_FACTOR: f64 = 1.6;
+/// That delay is the shortest of the last one or two such periods.
+pub const BACKGROUND_HISTORY_MS: u64 = 3000;
+/// They pause at this interval, and it is then measured for this long.
+pub const BACKGROUND_PAUSE_INTERVAL_MS: u64 = 60_000;
+pub const BACKGROUND_PAUSE_MS: f64 = 300.0;
 /// They may fill a batch to this size, even if that is above one group's share of their window.
 pub const MIN_BACKGROUND_BATCH_ROW_COUNT: usize = 3;
 /// The fraction of a group's full stock that they may use.

@@ -11,7 +11,7 @@ use crate::{
         BACKGROUND_DELAY_FACTOR, BACKGROUND_QUEUE_MS, BACKGROUND_STOCK_FRACTION, BASE_DELAY_FACTOR,
         CONGESTED_BATCH_MS, CONGESTED_DELIVERY_MS, CONGESTED_QUEUE_MS, FSYNC_COUNT, GENERATION_MS,
         GENERATION_STOCK_FRACTION, INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_BASE_DELAY_MS,
-        MAX_TARGET_MS, QUEUE_MS, STALL_MS,
+        MAX_FOREGROUND_DELAY_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,
     },
     estimates::StageRate,
     pipeline::{Pipeline, compute_target_ms},
@@ -291,9 +291,12 @@ impl ShardLoad {
     }
 
     /// Returns the blocks that may be in flight with background rows, at a measured `throughput`.
-    pub fn compute_background_window(&self, throughput: f64) -> f64 {
+    pub fn compute_background_window(&self, foreground_ms: f64, throughput: f64) -> f64 {
+        let add_queue = |delay_ms: f64| BACKGROUND_DELAY_FACTOR * delay_ms + BACKGROUND_QUEUE_MS;
+        let target_ms = (add_queue(foreground_ms).min(MAX_FOREGROUND_DELAY_FACTOR * foreground_ms))
+            .max(add_queue(self.base_ms));
         // An idle shard takes a row, since only a result gives it a throughput.
-        ((BACKGROUND_DELAY_FACTOR * self.base_ms + BACKGROUND_QUEUE_MS) * throughput).max(1.0)
+        (target_ms * throughput).max(1.0)
     }
 
     /// Returns the free blocks above the groups' reserves for live rows.

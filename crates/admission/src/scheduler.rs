@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bulwark_types::{ids::GroupId, time::Timestamp};
 
 use crate::{
-    background::BackgroundQueue,
+    background::{BackgroundQueue, ForegroundDelay},
     constants::{
         BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
         INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS,
@@ -95,6 +95,7 @@ pub struct SchedulerStatus {
 pub struct Scheduler<K> {
     rows: PendingRows<K>,
     background: BackgroundQueue<K>,
+    foreground_delay: ForegroundDelay,
     /// The new rows whose wait has not been predicted.
     unreviewed_keys: Vec<K>,
     forecaster: Forecaster,
@@ -131,6 +132,7 @@ impl<K> Default for Scheduler<K> {
         Self {
             rows: PendingRows::default(),
             background: BackgroundQueue::default(),
+            foreground_delay: ForegroundDelay::default(),
             unreviewed_keys: Vec::new(),
             forecaster: Forecaster::default(),
             pipeline: Pipeline::default(),
@@ -294,10 +296,19 @@ impl<K: Copy + Ord> Scheduler<K> {
 
     /// Moves background rows to the queue while there is spare capacity, and refuses those that have waited too long.
     fn release_background_rows(&mut self, load: &ShardLoad) {
+        let (now, foreground) = (self.now, &mut self.foreground_delay);
+        let delay_ms = self.pipeline.get_recent_delay_ms(now);
+        if delay_ms > 0.0 {
+            foreground.add_sample(delay_ms, now);
+        }
         if self.background.is_empty() {
             return;
         }
-        let window = load.compute_background_window(self.pipeline.get_smoothed_throughput());
+        let throughput = match foreground.needs_pause(now) {
+            true => 0.0,
+            false => self.pipeline.get_smoothed_throughput(),
+        };
+        let window = load.compute_background_window(foreground.get_delay_ms(), throughput);
         let spare_count = (window - load.window.block_count as f64)
             .min(load.count_spare_stock() - self.rows.count_suspended_blocks() as f64);
         // A whole window in one batch would leave the other groups idle, and end at once.
@@ -311,6 +322,9 @@ impl<K: Copy + Ord> Scheduler<K> {
             && has_room(&self.rows.queue)
             && let Some((key, demand)) = self.background.take_next_row()
         {
+            if load.window.block_count + self.rows.queue.count_blocks() > 0 {
+                self.foreground_delay.record_release(now);
+            }
             let class = RowClass::New;
             self.enqueue_row(key, RowDemand { class, ..demand }, self.now);
         }

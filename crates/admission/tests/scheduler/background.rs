@@ -94,3 +94,39 @@ fn review_gets_nothing_under_overload() {
     let summary = summarize_jobs(review_jobs);
     assert_eq!((summary.on_time_count, summary.discarded_count), (0, 0));
 }
+
+#[test]
+fn review_follows_a_slower_network_and_does_not_raise_its_own_limit() {
+    const END_MS: u64 = 200_000;
+    for (bottleneck, round_trip_ms) in [(Bottleneck::Triples, 1), (Bottleneck::SharedHost, 12)] {
+        let [changed, constant] = [round_trip_ms, 20].map(|first_round_trip_ms| {
+            let scenario = Scenario {
+                bottleneck,
+                loads: vec![Load {
+                    period_ms: 0..END_MS,
+                    ..build_load(70.0, 3000)
+                }],
+                fault: Some((5000, Fault::RoundTrip(20))),
+                ..build_peak_scenario(first_round_trip_ms)
+            };
+            let jobs = run_with_review(&scenario, REVIEW_CONCURRENCY);
+            [10_000..60_000, 130_000..190_000].map(|period_ms| {
+                [false, true].map(|is_background| {
+                    summarize_jobs(jobs.iter().filter(|job| {
+                        job.is_background == is_background && period_ms.contains(&job.arrival_ms)
+                    }))
+                })
+            })
+        });
+        let [first_live, first_review] = &constant[0];
+        for [live, review] in [&changed[1], &constant[1]] {
+            // The last period has 60 s with a pause, and the first has 50 s without one.
+            let rate_ratio = review.on_time_count as f64 / first_review.on_time_count as f64 / 1.2;
+            println!("{bottleneck:?}: {rate_ratio:.2} of the first rate, {live:?}");
+            assert!(rate_ratio > 0.9, "{bottleneck:?}: {rate_ratio}");
+            let [p99_ms, first_p99_ms] = [live, first_live].map(|summary| summary.latencies_ms[1]);
+            assert!(10 * p99_ms < 11 * first_p99_ms, "{bottleneck:?}: {p99_ms}");
+            assert_eq!(live.on_time_count, live.offered_count);
+        }
+    }
+}
