@@ -43,4 +43,14 @@ On real processes (10 banks, 2 groups, loopback, dev profile, 4 cores of a machi
 
 All 4,104 live checks were on time. The noise is too large for a ratio. A million borrowers have not been run.
 
-A group's full stock is the largest that it has ever offered. If every group's pool shrinks by over a quarter for good, background checks get only 429.
+## Two references that never followed a change
+
+**The delay.** The gate took the scheduler's base delay, which is the shortest delay ever seen until delays exceed twice that plus 350 ms. The first run on an idle host gave a review 48%, 25% and 16% of the spare capacity.
+The first guess was the reserve of triples. But the benchmark's network delay starts a few milliseconds after its first checks, so the base delay was a random one between loopback's and the real one. With the delay starting after 2 s,
+a small cluster's review got 3 checks/s instead of 156. Any real network that becomes slower would do the same, for good.
+
+The gate now also uses the shortest delay of the last 3 to 6 s (`ForegroundDelay`). That value may rise only after background rows have paused, or it would follow their own queue, by 1.4 times in each period. They pause once a minute for two
+delays and 300 ms, which costs 0 to 2% of their rate in the model. The new value includes the queue of a heavy live load, and 50 ms on top of it raised the model's live p99 by up to 90 ms at a 1 ms round trip. So it allows at most 1.6 times itself.
+
+**The stock.** A group's full stock was the largest that it had ever offered. After every pool had shrunk by a quarter, background checks got only 429, and live batches waited as if triples were scarce. An offer now has the pool's size, which caps that value.
+A decaying maximum would follow a review's own use down to nothing. The cap includes the one batch by which a pool overshoots: without that it changed every shard's estimates, and one of six seeds of a cold start at a 70 ms round trip refused checks.

@@ -11,11 +11,11 @@ to the end, with that one job, and agent 1 did not.
 
 **Cause.** The retry fenced agent 0, and waited 0.4 s for a paused bank. Agent 0's disk returned meanwhile and it joined, so the shard refused the claim, and agent 1 placed a second claim for the same job ID.
 Agent 0 had the first, but not its withdrawal, which was sent once and only to unfenced siblings. It then read the job's approval, and applied it to every claim of the job. The deletion covered the claims that counted
-at agent 1, which the first did not. The record has no log of these steps. They are the only path to a claim with that job ID at one agent alone, and the test follows them to the same answers. A funding had the same fault:
+at agent 1, which the first did not. The record has no log of these steps, but the same two faults on real processes left the deleted hold at agent 0 alone in three of four tries of 177aea40, and in none of four after the fix. A funding had the same fault:
 the first claim counted beside the booked loan.
 
 **Fix.** A job ID depends on the request's digest and deadline, so all claims of a job are equal. A deletion, a funding or a booking of one now replaces the others, in `ClaimStore::merge_claim`, in any order of arrival.
-A refusal also goes to the siblings' disks, with a fence if need be.
+A refusal also goes to the siblings' disks, with a fence if need be. While a sibling is fenced it goes to the shards too, which that sibling reads when it joins.
 
 | Rejected | Why |
 |---|---|
