@@ -37,3 +37,9 @@ These races were found by reading, and were not seen to fail:
 | `test_slow_check_is_logged_with_the_bank_that_it_waited_for`, `test_client_leaves_a_paused_or_dead_agent` | SIGSTOP and SIGKILL are asynchronous, so the agent could still answer | They wait for the stop or the exit |
 | Every client test that restarts an agent | A closed admin port does not show that the process has released its other ports and its lock | `stop_agent` waits for the exit |
 | `test_query_budget_survives_a_crash_and_is_audited`, `test_reference_finds_its_jobs_and_only_the_submitter_has_it` | A running process renames a file between the listing and the read | `read_files` skips a file that no longer exists |
+
+These failed in loops on a busy host:
+
+| Test | Cause | Change |
+|---|---|---|
+| `new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation` | The leader still avoided the first agent, and the second answered from its own book 11 ms after the confirmation, 65 ms before it heard of it. That is the known limit of a change without `book switch`. | It also waits until the second agent has given up its book |
