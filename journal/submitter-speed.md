@@ -46,6 +46,16 @@ of idle processes. I did not separate the build profile's part from that of the 
 
 ## Wrong guesses
 
-- **That the waiting polls for callbacks dominate.** They took 4% of a saturated agent on loopback. They do waste a distant leader's link: each of them returns every callback from its own start,
-  so at 4,000 callbacks/s and 70 ms the schedule's simulation reads each one 6.6 times.
+- **That the waiting polls for callbacks dominate.** They took 4% of a saturated agent on loopback. They did waste a distant leader's link: each of them returned every callback from its own start,
+  so at 4,000 callbacks/s and 70 ms the schedule's simulation read each one 6.6 times.
 - **That 4,100/s was the limit of four threads.** A local cluster with more workers than cores gives each agent one thread, so the benchmark needs `BULWARK_AGENT_THREAD_COUNT=4`.
+
+## One read of each callback
+
+The leader now keeps a cursor for each agent (`messages/src/callback_cursor.rs`), and each waiting poll continues the previous response. In the same simulation, 20,000 callbacks take 20,000 reads instead of 131,172.
+I did not measure the gain on real processes. A lost response shows as a repeated poll number, which restarts the cursor; otherwise the last page before a quiet period would wait for a poll's 10 s timeout.
+
+| Option | Why not |
+|---|---|
+| One waiting poll | A callback waits for up to a round trip |
+| Polls spaced by the last page's size | A poll that arrives late still returns a round trip's callbacks again |

@@ -330,6 +330,7 @@ async fn read_page(
     let repeated_poll = CallbackPoll {
         sequences: page.sequences,
         wait_ms: 0,
+        number: None,
         ..poll
     };
     shard.ledger.poll_callbacks(repeated_poll).await

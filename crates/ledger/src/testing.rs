@@ -180,6 +180,7 @@ pub fn build_callback_poll(first_sequence: u64, max_count: u32, wait_ms: u32) ->
         sequences: first_sequence..u64::MAX,
         max_count,
         wait_ms,
+        number: None,
     })
 }
 

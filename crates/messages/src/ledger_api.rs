@@ -493,6 +493,8 @@ pub struct CallbackPoll {
     pub max_count: u32,
     /// How long to wait for the first callback.
     pub wait_ms: u32,
+    /// Makes the response continue the previous one. See [`crate::callback_cursor`].
+    pub number: Option<u64>,
 }
 
 /// A part of an outbox.

@@ -3,6 +3,7 @@
 
 pub mod agent_api;
 pub mod batch_api;
+pub mod callback_cursor;
 mod contribution_failure;
 pub mod document;
 pub mod heartbeat;

@@ -1,15 +1,12 @@
 //! Tracks which sequence numbers of an outbox have been read, and which polls are in flight.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
-use bulwark_messages::ledger_api::CallbackPoll;
+use bulwark_messages::{callback_cursor::WAITING_POLL_COUNT, ledger_api::CallbackPoll};
 use bulwark_types::time::Timestamp;
 
 /// Callbacks in one read of the outbox.
 pub const PAGE_SIZE: usize = 256;
-/// With one poll, a callback that is enqueued while the next poll is on its way would wait for up to
-/// a round trip. So one poll waits for each of this many next sequence numbers.
-const WAITING_POLL_COUNT: usize = 8;
 const POLL_WAIT_MS: u32 = 10_000;
 const FIRST_SEQUENCE: u64 = 1;
 
@@ -31,7 +28,6 @@ impl Lane {
     }
 }
 
-#[derive(Default)]
 pub struct Cursor {
     /// The epoch of the newest page. The other ranges mean nothing in another one.
     epoch: Option<Timestamp>,
@@ -39,24 +35,33 @@ pub struct Cursor {
     next_sequence: u64,
     /// The unread ranges below `next_sequence`, in ascending order.
     gaps: Vec<Range<u64>>,
-    /// The epoch and the first sequence number of each poll of [`Lane::New`] in flight.
-    waiting_polls: BTreeSet<(Option<Timestamp>, u64)>,
+    /// The numbers of the polls of [`Lane::New`] that are not in flight.
+    unsent_numbers: Vec<u64>,
     is_reading_backlog: bool,
 }
 
 impl Cursor {
+    pub fn new() -> Self {
+        Self {
+            epoch: None,
+            next_sequence: FIRST_SEQUENCE,
+            gaps: Vec::new(),
+            unsent_numbers: (0..WAITING_POLL_COUNT).collect(),
+            is_reading_backlog: false,
+        }
+    }
+
     /// Returns a poll to send for `lane`. The caller passes it to [`Self::finish_poll`] when it ends.
     pub fn start_poll(&mut self, lane: Lane) -> Option<CallbackPoll> {
-        let (sequences, wait_ms) = match (lane, self.epoch) {
+        let (sequences, wait_ms, number) = match (lane, self.epoch) {
             (Lane::New, None) => return None,
             (Lane::New, Some(_)) => {
-                let mut starts = (self.next_sequence..).take(WAITING_POLL_COUNT);
-                let start = starts.find(|&start| self.waiting_polls.insert((self.epoch, start)))?;
-                (start..u64::MAX, POLL_WAIT_MS)
+                let number = self.unsent_numbers.pop()?;
+                (self.next_sequence..u64::MAX, POLL_WAIT_MS, Some(number))
             }
             (Lane::Backlog, _) if self.is_reading_backlog => return None,
-            (Lane::Backlog, None) => (FIRST_SEQUENCE..u64::MAX, 0),
-            (Lane::Backlog, Some(_)) => (self.gaps.last()?.clone(), 0),
+            (Lane::Backlog, None) => (FIRST_SEQUENCE..u64::MAX, 0, None),
+            (Lane::Backlog, Some(_)) => (self.gaps.last()?.clone(), 0, None),
         };
         self.is_reading_backlog |= lane == Lane::Backlog;
         Some(CallbackPoll {
@@ -64,17 +69,16 @@ impl Cursor {
             sequences,
             max_count: PAGE_SIZE as u32,
             wait_ms,
+            number,
         })
     }
 
-    pub fn finish_poll(&mut self, poll: &CallbackPoll) {
-        match Lane::from_poll(poll) {
-            Lane::New => {
-                _ = self
-                    .waiting_polls
-                    .remove(&(poll.epoch, poll.sequences.start))
-            }
-            Lane::Backlog => self.is_reading_backlog = false,
+    /// Ends `poll`. Without a page its number is repeated, so that the leader returns those callbacks again.
+    pub fn finish_poll(&mut self, poll: &CallbackPoll, has_page: bool) {
+        match poll.number {
+            Some(number) if has_page => self.unsent_numbers.push(number + WAITING_POLL_COUNT),
+            Some(number) => self.unsent_numbers.push(number),
+            None => self.is_reading_backlog = false,
         }
     }
 

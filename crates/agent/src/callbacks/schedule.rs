@@ -100,7 +100,7 @@ pub struct Schedule<T> {
 impl<T> Schedule<T> {
     pub fn new(now: Instant) -> Self {
         Self {
-            cursor: Cursor::default(),
+            cursor: Cursor::new(),
             held: BTreeMap::new(),
             new: FirstAttempts::new(),
             backlog: FirstAttempts::new(),
@@ -135,7 +135,7 @@ impl<T> Schedule<T> {
 
     /// Ends `poll`, which failed if it has no `page`.
     pub fn handle_page(&mut self, poll: &CallbackPoll, page: Option<CallbackPage<T>>) {
-        self.cursor.finish_poll(poll);
+        self.cursor.finish_poll(poll, page.is_some());
         let Some(mut page) = page else {
             return;
         };

@@ -14,6 +14,7 @@ use bulwark_messages::{
         ApplicationRequest, CheckSubmission, CollectionRequest, CollectionResponse,
         PositionRequest, Vote,
     },
+    callback_cursor::CallbackCursor,
     heartbeat::{HEARTBEAT_INTERVAL_MS, HeartbeatResponse},
     ledger_api::{
         BankRequest, BankResponse, CallbackId, CallbackPage, CallbackPoll, CommittedEntry,
@@ -77,7 +78,9 @@ pub struct Leader {
     /// By sequence number, which is also the index of the log's entry.
     outbox: BTreeMap<u64, JobRecord>,
     next_sequence: u64,
-    callback_polls: Vec<(CallbackPoll, Responder)>,
+    cursor: CallbackCursor,
+    /// Each with its generation.
+    callback_polls: Vec<(CallbackPoll, Option<u64>, Responder)>,
     unanswered_calls: Vec<Responder>,
 }
 
@@ -129,6 +132,7 @@ impl Leader {
             collections: JoinSet::new(),
             outbox: BTreeMap::new(),
             next_sequence: 1,
+            cursor: CallbackCursor::default(),
             callback_polls: Vec::new(),
             unanswered_calls: Vec::new(),
         };
@@ -146,8 +150,8 @@ impl Leader {
                     for (check, facts) in checks.into_iter().zip(vote.applications) {
                         self.approve_check(check, facts);
                     }
-                    for (poll, responder) in std::mem::take(&mut self.callback_polls) {
-                        self.answer_poll(poll, responder);
+                    for (poll, generation, responder) in std::mem::take(&mut self.callback_polls) {
+                        self.answer_poll(poll, generation, responder);
                     }
                 }
             }
@@ -187,7 +191,10 @@ impl Leader {
                     self.start_batch();
                 }
             }
-            BankRequest::PollCallbacks(poll) => self.answer_poll(poll, responder),
+            BankRequest::PollCallbacks(poll) => {
+                let generation = self.cursor.register_poll(&poll);
+                self.answer_poll(poll, generation, responder)
+            }
             BankRequest::AcknowledgeCallbacks(ids) => {
                 (ids.iter()).for_each(|id| drop(self.outbox.remove(&id.sequence)));
                 self.respond(responder, BankResponse::Done);
@@ -294,10 +301,10 @@ impl Leader {
     }
 
     /// Answers with the newest callbacks of the range, or keeps a poll that may wait for the next ones.
-    fn answer_poll(&mut self, poll: CallbackPoll, responder: Responder) {
+    fn answer_poll(&mut self, poll: CallbackPoll, generation: Option<u64>, responder: Responder) {
         let (epoch, max_count) = (Timestamp(1), poll.max_count as usize);
         let end = poll.sequences.end.min(self.next_sequence);
-        let mut sequences = poll.sequences.start.min(end)..end;
+        let mut sequences = self.cursor.get_start(&poll, generation).min(end)..end;
         let newest = self.outbox.range(sequences.clone()).rev().take(max_count);
         let mut callbacks = Vec::from_iter(newest.map(|(&sequence, record)| {
             let enqueued_at = record.header.deadline;
@@ -311,10 +318,11 @@ impl Leader {
         }));
         callbacks.reverse();
         if callbacks.is_empty() && poll.wait_ms > 0 && poll.epoch == Some(epoch) {
-            return self.callback_polls.push((poll, responder));
+            return self.callback_polls.push((poll, generation, responder));
         } else if callbacks.len() == max_count {
             sequences.start = callbacks[0].0.sequence;
         }
+        self.cursor.record_response(generation, end);
         let page = CallbackPage {
             epoch,
             sequences,

@@ -68,7 +68,7 @@ impl Ledger {
                     .collect(),
             ),
             BankRequest::PollCallbacks(poll) => {
-                BankResponse::Callbacks(self.poll_callbacks(bank, poll).await?)
+                BankResponse::Callbacks(self.poll_callbacks(agent, poll).await?)
             }
             BankRequest::ClaimCallbacks(claim) => {
                 BankResponse::CallbackRole(self.claim_callbacks(agent, claim).await?)

@@ -37,6 +37,7 @@ mod witness;
 mod worker_keys;
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, atomic::AtomicU8},
     time::Duration,
 };
@@ -45,10 +46,13 @@ use bulwark_consensus::{
     Config, Environment, Network, NotLeader, ProposeError, Replica, ReplicaIndex, Role, StartError,
     Status, Urgency,
 };
-use bulwark_messages::ledger_api::{BankResponse, LeaderHint, LedgerRequest, LedgerResponse};
+use bulwark_messages::{
+    callback_cursor::CallbackCursor,
+    ledger_api::{BankResponse, LeaderHint, LedgerRequest, LedgerResponse},
+};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
-    ids::{JobId, NodeId, ShardId},
+    ids::{AgentId, JobId, NodeId, ShardId},
     policy::PolicySet,
     subject::SubjectError,
     time::Timestamp,
@@ -134,6 +138,7 @@ pub struct Ledger {
     forwarded_banks: parking_lot::Mutex<input_forwarding::ForwardedBanks>,
     relayed_calls: relay::RelayedCalls,
     callback_leases: callback_leases::CallbackLeases,
+    callback_cursors: parking_lot::Mutex<BTreeMap<AgentId, CallbackCursor>>,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
     /// The secret from which the challenges of batch leases derive.
     challenge_seed: [u8; 32],
@@ -225,6 +230,7 @@ impl Ledger {
             forwarded_banks: Default::default(),
             relayed_calls: Default::default(),
             callback_leases: Default::default(),
+            callback_cursors: Default::default(),
             lease_assigner: Default::default(),
             challenge_seed,
             store_failure: watch::Sender::default(),

@@ -24,21 +24,27 @@ fn get_callback_id(entry: &TerminalEntry) -> CallbackId {
 impl Ledger {
     pub(super) async fn poll_callbacks(
         &self,
-        bank: BankId,
+        agent: AgentId,
         poll: CallbackPoll,
     ) -> Result<CallbackPage, RequestError> {
+        let bank = agent.bank;
+        let generation =
+            (self.callback_cursors.lock().entry(agent).or_default()).register_poll(&poll);
         let deadline = compute_wait_deadline(poll.wait_ms);
         let max_count = limit_count(poll.max_count);
         let (epoch, mut covered, sequences) = loop {
             let subscription = {
                 let mut core = self.shared.core.lock();
+                let mut cursors = self.callback_cursors.lock();
+                let cursor = cursors.entry(agent).or_default();
                 let epoch = core.state.get_resumption_time();
                 let end = (poll.sequences.end).min(core.state.get_bank_sequences(bank).end);
-                let covered = poll.sequences.start.min(end)..end;
+                let covered = cursor.get_start(&poll, generation).min(end)..end;
                 let newest = core.state.list_callbacks(bank, covered.clone()).rev();
                 let sequences = Vec::from_iter(newest.take(max_count));
                 let is_new_epoch = poll.epoch.is_some_and(|known_epoch| known_epoch != epoch);
                 if !sequences.is_empty() || is_new_epoch || Instant::now() >= deadline {
+                    cursor.record_response(generation, end);
                     break (epoch, covered, sequences);
                 }
                 core.subscribe_topic(Topic::Callback(bank))

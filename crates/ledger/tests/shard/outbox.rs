@@ -38,9 +38,33 @@ async fn pages_have_the_newest_callbacks_and_name_the_range_that_they_cover() {
         sequences: 300..u64::MAX,
         max_count: 2,
         wait_ms: u32::MAX,
+        number: None,
     });
     let page = client.send_poll(BANK, poll).await;
     assert_eq!((page.sequences, page.callbacks), (6..6, Vec::new()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn numbered_polls_get_each_callback_once_until_a_number_is_repeated() {
+    let client = Client::create().await;
+    let read_range = async |number| {
+        let poll = BankRequest::PollCallbacks(CallbackPoll {
+            epoch: None,
+            sequences: 1..u64::MAX,
+            max_count: 10,
+            wait_ms: 0,
+            number: Some(number),
+        });
+        let page = client.send_poll(BANK, poll).await;
+        assert!((page.callbacks.iter().map(|(id, _)| id.sequence)).eq(page.sequences.clone()));
+        page.sequences
+    };
+    client.run_jobs(0..2).await;
+    assert_eq!(read_range(1).await, 1..3);
+    client.run_jobs(2..3).await;
+    assert_eq!(read_range(0).await, 3..4);
+    assert_eq!(read_range(9).await, 4..4);
+    assert_eq!(read_range(0).await, 1..4);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -160,6 +184,7 @@ async fn no_acknowledgement_is_dropped_from_an_outbox_with_many_gaps() {
                 sequences: start..start + PAGE_SIZE as u64,
                 max_count: u32::MAX,
                 wait_ms: 0,
+                number: None,
             });
             let page = client.send_poll(BANK, poll).await;
             let ids =

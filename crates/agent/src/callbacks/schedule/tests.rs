@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use bulwark_messages::callback_cursor::CallbackCursor;
+
 use super::*;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -11,13 +13,20 @@ struct Outbox {
     epoch: Timestamp,
     callbacks: BTreeSet<CallbackId>,
     last_sequence: u64,
+    cursor: CallbackCursor,
+    /// The callbacks in all pages.
+    read_count: usize,
 }
 
 impl Outbox {
     /// Returns `None` while the leader lets `poll` wait.
-    fn answer_poll(&self, poll: &CallbackPoll) -> Option<CallbackPage<()>> {
+    fn answer_poll(
+        &mut self,
+        poll: &CallbackPoll,
+        generation: Option<u64>,
+    ) -> Option<CallbackPage<()>> {
         let end = poll.sequences.end.min(self.last_sequence + 1);
-        let mut sequences = poll.sequences.start.min(end)..end;
+        let mut sequences = self.cursor.get_start(poll, generation).min(end)..end;
         let [start, end] = [sequences.start, sequences.end].map(|sequence| CallbackId {
             sequence,
             enqueued_at: Timestamp(0),
@@ -29,6 +38,10 @@ impl Outbox {
             sequences.start = callbacks[0].0.sequence;
         }
         let is_ready = !callbacks.is_empty() || poll.wait_ms == 0 || poll.epoch != Some(self.epoch);
+        if is_ready {
+            self.cursor.record_response(generation, sequences.end);
+            self.read_count += callbacks.len();
+        }
         is_ready.then_some(CallbackPage {
             epoch: self.epoch,
             sequences,
@@ -46,6 +59,10 @@ struct Simulation {
     poll_delay: Duration,
     /// Each poll with the time at which it reaches the leader.
     polls: Vec<(Instant, CallbackPoll)>,
+    /// The polls at the leader, each with its generation.
+    waiting_polls: Vec<(CallbackPoll, Option<u64>)>,
+    /// How many of the next pages do not reach the agent.
+    lost_page_count: u32,
     /// The attempts that the endpoint finishes in one step, in arrival order.
     endpoint_capacity: usize,
     attempts: VecDeque<Callback<()>>,
@@ -64,6 +81,8 @@ impl Simulation {
             outbox: Outbox::default(),
             poll_delay: Duration::ZERO,
             polls: Vec::new(),
+            waiting_polls: Vec::new(),
+            lost_page_count: 0,
             endpoint_capacity: usize::MAX,
             attempts: VecDeque::new(),
             attempt_counts: BTreeMap::new(),
@@ -89,9 +108,17 @@ impl Simulation {
         while let Some(poll) = self.schedule.poll_read(self.now) {
             self.polls.push((self.now + self.poll_delay, poll));
         }
-        self.polls.retain(|(arrival, poll)| {
-            let page = (self.outbox.answer_poll(poll)).filter(|_| *arrival <= self.now);
-            (page.map(|page| self.schedule.handle_page(poll, Some(page)))).is_none()
+        for (_, poll) in (self.polls).extract_if(.., |(arrival, _)| *arrival <= self.now) {
+            let generation = self.outbox.cursor.register_poll(&poll);
+            self.waiting_polls.push((poll, generation));
+        }
+        self.waiting_polls.retain(|(poll, generation)| {
+            let Some(page) = self.outbox.answer_poll(poll, *generation) else {
+                return true;
+            };
+            (self.schedule).handle_page(poll, (self.lost_page_count == 0).then_some(page));
+            self.lost_page_count = self.lost_page_count.saturating_sub(1);
+            false
         });
     }
 
@@ -193,6 +220,42 @@ fn no_callback_waits_for_a_poll_to_reach_a_distant_leader() {
     simulation.run_steps(20, 0, |_| true);
     simulation.run_steps(500, 1, |_| true);
     assert_eq!(simulation.get_max_latency_ms(1), 10);
+}
+
+#[test]
+fn distant_leader_sends_each_callback_of_a_busy_bank_once() {
+    let mut simulation = Simulation::new();
+    simulation.poll_delay = 7 * STEP;
+    simulation.run_steps(20, 0, |_| true);
+    simulation.run_steps(500, 40, |_| true);
+    assert_eq!(simulation.outbox.read_count, 20_000);
+    assert_eq!(simulation.get_max_latency_ms(1), 10);
+}
+
+#[test]
+fn lost_last_page_is_read_again_without_a_further_callback() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(5, 1, |_| true);
+    simulation.lost_page_count = 1;
+    simulation.run_steps(1, 3, |_| true);
+    assert_eq!(simulation.outbox.callbacks.len(), 3);
+    simulation.run_steps(1, 0, |_| true);
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
+}
+
+#[test]
+fn poll_of_a_restarted_agent_loses_no_page_to_its_former_polls() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(2, 0, |_| true);
+    let former_polls = std::mem::take(&mut simulation.waiting_polls);
+    simulation.schedule = Schedule::new(simulation.now);
+    simulation.run_steps(2, 0, |_| true);
+    simulation.enqueue_callbacks(1);
+    for (poll, generation) in former_polls {
+        simulation.outbox.answer_poll(&poll, generation);
+    }
+    simulation.run_steps(1, 0, |_| true);
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
 }
 
 #[test]
