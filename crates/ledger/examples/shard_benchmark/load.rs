@@ -143,6 +143,11 @@ impl Load {
         leader.map_or(0, |leader| leader.term / REPLICA_COUNT as u64)
     }
 
+    pub fn get_leader_index(&self) -> usize {
+        let leader = *self.banks[0].watch_leader().borrow();
+        leader.map_or(0, |leader| leader.replica.into())
+    }
+
     pub fn count_jobs(&self) -> u64 {
         self.job_count.load(Relaxed)
     }

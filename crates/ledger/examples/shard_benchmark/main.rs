@@ -13,21 +13,27 @@ mod prefill;
 mod signer;
 
 use std::{
+    cell::Cell,
+    fs,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bulwark_deploy::{ClusterOptions, LocalCluster};
 use bulwark_node::{ConfigFile, load_records};
+use bulwark_types::REPLICA_COUNT;
 use clap::Parser;
 
 use crate::{
     groups::GROUP_COUNT,
     load::{BANK_COUNT, Load, Phase},
     measure::{list_replicas, measure_operations, print_idle_cost, print_memory},
+    nodes::wait_for_task_error,
 };
+
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(1800);
 
 #[derive(Parser)]
 struct Arguments {
@@ -49,11 +55,20 @@ struct Arguments {
     /// Also measures long polls, status reads, statements, a callback backlog and a restart.
     #[arg(long)]
     all: bool,
+    /// Also restarts a follower, and then rebuilds it from an empty directory, at this many jobs per second.
+    #[arg(long)]
+    rebuild_rate: Option<f64>,
 }
 
 #[tokio::main(worker_threads = 6)]
 async fn main() -> Result<()> {
-    let arguments = Arguments::parse();
+    tokio::select! {
+        result = run_benchmark(Arguments::parse()) => result,
+        error = wait_for_task_error() => bail!("a bank or a group has failed: {error:#}"),
+    }
+}
+
+async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = ClusterOptions {
         group_count: GROUP_COUNT,
@@ -93,6 +108,11 @@ async fn main() -> Result<()> {
     println!("Raft term: {}", load.get_term());
     print_memory(&cluster)?;
     print_idle_cost(&cluster).await?;
+    if let Some(rate) = arguments.rebuild_rate {
+        measure_follower_return(&cluster, &load, rate, false).await?;
+        measure_follower_return(&cluster, &load, rate, true).await?;
+        print_memory(&cluster)?;
+    }
     if arguments.all {
         measure_other_operations(&cluster, &load, phase).await?;
     }
@@ -102,6 +122,46 @@ async fn main() -> Result<()> {
         "a replica exited"
     );
     Ok(())
+}
+
+/// Kills a follower, and runs jobs at `rate` until it is ready again. A job that expires is an error.
+async fn measure_follower_return(
+    cluster: &LocalCluster,
+    load: &Arc<Load>,
+    rate: f64,
+    has_lost_disk: bool,
+) -> Result<()> {
+    let follower = list_replicas().nth((load.get_leader_index() + 1) % REPLICA_COUNT);
+    let follower = follower.expect("the index is below REPLICA_COUNT");
+    cluster.kill_process(follower)?;
+    if has_lost_disk {
+        fs::remove_dir_all(cluster.get_process(follower)?.data_directory)?;
+    }
+    let name = if has_lost_disk { "rebuild" } else { "restart" };
+    let (start, is_ready) = (Instant::now(), Cell::new(false));
+    cluster.spawn_process(follower)?;
+    let wait_until_ready = async {
+        (cluster.wait_until_process_ready(follower, REBUILD_TIMEOUT)).await?;
+        println!("{name} of a follower: {:.2?}", start.elapsed());
+        is_ready.set(true);
+        Ok(())
+    };
+    // Five seconds of jobs, which may all be in flight during the last three.
+    let phase = Phase {
+        job_count: 5 * rate as u64,
+        rate: Some(rate),
+        concurrency: 3 * rate as usize,
+        uses_long_poll: false,
+    };
+    let run_jobs = async {
+        let mut latencies = Vec::new();
+        while !is_ready.get() {
+            latencies.extend(load.run_jobs(phase).await?);
+        }
+        Ok(latencies)
+    };
+    let measurement = measure_operations(cluster, "life cycle meanwhile", run_jobs);
+    tokio::try_join!(wait_until_ready, measurement).map(drop)
 }
 
 async fn measure_other_operations(

@@ -77,11 +77,12 @@ pub async fn measure_operations(
         .collect();
     latencies.sort_unstable();
     println!(
-        "{name}: {rate:.0}/s, {:.3} CPU-ms each (busiest replica {:.3}), p50 {:.1?}, p99 {:.1?}",
+        "{name}: {rate:.0}/s, {:.3} CPU-ms each (busiest replica {:.3}), p50 {:.1?}, p99 {:.1?}, max {:.1?}",
         cpu_ms.iter().sum::<f64>(),
         cpu_ms.iter().copied().fold(0.0, f64::max),
         latencies[count / 2],
         latencies[count * 99 / 100],
+        latencies[count - 1],
     );
     Ok(())
 }
