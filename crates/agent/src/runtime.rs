@@ -17,8 +17,8 @@ use bulwark_types::{
     ids::{NodeId, ShardId},
     topology::Topology,
 };
-use tokio::{sync::watch, task::JoinSet, time::timeout};
-use tokio_util::sync::CancellationToken;
+use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::timeout};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     agent::Agent,
@@ -143,7 +143,12 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         update_readiness,
     ));
     tracing::info!(agent = %agent.id, address = %config.http_address, "serving the HTTP API");
-    server.serve(router, &agent.shutdown).await;
+    let (api_runtime, shutdown) = (
+        context.api_runtime.unwrap_or_else(Handle::current),
+        agent.shutdown.clone(),
+    );
+    AbortOnDropHandle::new(api_runtime.spawn(async move { server.serve(router, &shutdown).await }))
+        .await?;
     let early_result = timeout(LAST_CONTRIBUTIONS_TIMEOUT, &mut dispatchers).await;
     stop_serving.cancel();
     agent_server.await?;

@@ -9,6 +9,7 @@ use bulwark_types::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket},
+    runtime::Handle,
     sync::watch,
 };
 use tokio_util::sync::CancellationToken;
@@ -47,6 +48,9 @@ pub struct NodeContext {
     pub readiness: Readiness,
     /// Cancelled on SIGINT or SIGTERM. The role then finishes its work and returns.
     pub shutdown: CancellationToken,
+    /// The threads for an agent's HTTP API, unless the process has only one. Its clients choose their
+    /// rate, and every bank's checks wait for the contributions on the other threads.
+    pub api_runtime: Option<Handle>,
 }
 
 impl NodeContext {
@@ -91,6 +95,7 @@ impl NodeContext {
             inbox,
             readiness,
             shutdown: CancellationToken::new(),
+            api_runtime: None,
         })
     }
 }

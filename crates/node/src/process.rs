@@ -40,14 +40,26 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     install_logger()?;
-    let runtime = build_runtime(file.config.node)?;
-    let result = runtime.block_on(supervise_role(file, run_role));
+    let thread_count = count_threads(file.config.node)?;
+    let api_thread_count = thread_count / 2;
+    let runtime = build_runtime(thread_count - api_thread_count)?;
+    let api_runtime = (api_thread_count > 0).then(|| build_api_runtime(api_thread_count));
+    let api_runtime = api_runtime.transpose()?;
+    let result = runtime.block_on(supervise_role(file, |context| {
+        run_role(NodeContext {
+            api_runtime: api_runtime.as_ref().map(|runtime| runtime.handle().clone()),
+            ..context
+        })
+    }));
+    if let Some(runtime) = api_runtime {
+        runtime.shutdown_background();
+    }
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
 }
 
-fn build_runtime(node: NodeId) -> Result<Runtime> {
-    let thread_count = match (node, std::env::var(AGENT_THREAD_COUNT_VARIABLE)) {
+fn count_threads(node: NodeId) -> Result<usize> {
+    Ok(match (node, std::env::var(AGENT_THREAD_COUNT_VARIABLE)) {
         (NodeId::Agent(_), Ok(text)) => {
             (text.parse().map(NonZeroUsize::get)).with_context(|| {
                 format!("{AGENT_THREAD_COUNT_VARIABLE} is {text:?}, expected a positive integer")
@@ -58,12 +70,23 @@ fn build_runtime(node: NodeId) -> Result<Runtime> {
         }
         // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
         _ => 1,
-    };
+    })
+}
+
+fn build_runtime(thread_count: usize) -> std::io::Result<Runtime> {
     let mut builder = match thread_count {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    Ok(builder.worker_threads(thread_count).enable_all().build()?)
+    builder.worker_threads(thread_count).enable_all().build()
+}
+
+fn build_api_runtime(thread_count: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("api")
+        .enable_all()
+        .build()
 }
 
 fn install_logger() -> Result<()> {

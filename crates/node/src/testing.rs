@@ -46,6 +46,7 @@ impl NodeContext {
             inbox,
             readiness: Readiness::default(),
             shutdown: CancellationToken::new(),
+            api_runtime: None,
         }
     }
 }

@@ -64,6 +64,7 @@ impl Member {
             inbox,
             readiness: readiness.clone(),
             shutdown: Default::default(),
+            api_runtime: None,
         };
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new()
