@@ -118,6 +118,8 @@ pub struct Scheduler<K> {
     last_batches: BTreeMap<GroupId, Batch>,
     /// The interval that the banks of the last batch need.
     base_interval_ms: f64,
+    /// The shards that send batches to the same agents, with this one.
+    shard_count: usize,
     /// No batch starts before this time.
     paced_until: Timestamp,
     overloaded_until: Timestamp,
@@ -146,6 +148,7 @@ impl<K> Default for Scheduler<K> {
             base_collection_ms: f64::INFINITY,
             last_batches: BTreeMap::new(),
             base_interval_ms: 0.0,
+            shard_count: 1,
             paced_until: Timestamp::default(),
             overloaded_until: Timestamp::default(),
             status: SchedulerStatus::default(),
@@ -157,6 +160,11 @@ impl<K> Default for Scheduler<K> {
 }
 
 impl<K: Copy + Ord> Scheduler<K> {
+    /// Spaces the batches so that `shard_count` shards together call an agent no more often than one would.
+    pub fn set_shard_count(&mut self, shard_count: usize) {
+        self.shard_count = shard_count;
+    }
+
     /// Queues a row. A known `key` first leaves its batch. A refusal comes from [`Self::poll_decisions`].
     pub fn enqueue_row(&mut self, key: K, demand: RowDemand, now: Timestamp) {
         self.advance_time(now);
@@ -593,6 +601,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         let remaining_times_ms =
             (leading_rows.iter()).map(|row| row.demand.cutoff.get_ms_since(self.now));
         let interval_ms = load_ms
+            .max(self.shard_count as f64 * self.base_interval_ms)
             .max(
                 width
                     * load

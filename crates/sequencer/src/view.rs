@@ -19,6 +19,8 @@ pub struct ShardView {
     pub history_complete_since: Timestamp,
     /// How long the shard retains a terminal job. `None` is forever.
     pub retention_ms: Option<u64>,
+    /// The cluster's shards, without removed ones.
+    pub shard_count: usize,
     /// A bank without an entry cannot reach the leader, and so is down.
     pub banks: BTreeMap<BankId, BankView>,
     /// The groups that are available, or expected to be so again.

@@ -69,6 +69,20 @@ fn poll_at(
 }
 
 #[test]
+fn four_shards_space_their_batches_four_times_as_far_as_one() {
+    let (groups, demand) = (
+        [build_group(0, 100), build_group(1, 100)],
+        build_demand(0, 3000, RowClass::New),
+    );
+    let scheduler = &mut create_scheduler([demand]);
+    scheduler.set_shard_count(4);
+    assert_eq!(poll_at(scheduler, &groups, 0), [build_batch(0, &[0])]);
+    scheduler.enqueue_row(1, demand, START.add_ms(1));
+    assert_eq!(poll_at(scheduler, &groups, 31), []);
+    assert_eq!(poll_at(scheduler, &groups, 32), [build_batch(1, &[1])]);
+}
+
+#[test]
 fn idle_leader_forms_a_batch_at_once_and_the_next_after_the_interval() {
     let (groups, demand) = (
         [build_group(0, 100), build_group(1, 100)],

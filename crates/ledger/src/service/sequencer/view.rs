@@ -26,6 +26,10 @@ impl Leadership<'_> {
         let (cluster, settings) = ((self.ledger.get_view)(), self.ledger.get_settings());
         let groups = self.build_group_views(supplies, &cluster, &settings)?;
         let mut banks = self.build_bank_views(&cluster);
+        let record = self.ledger.records.get_record();
+        let shard_count = (cluster.topology.shards.keys())
+            .filter(|&&shard| !record.is_removed(shard))
+            .count();
         let view = {
             let state = &self.ledger.shared.core.lock().state;
             for (&bank, view) in &mut banks {
@@ -39,6 +43,7 @@ impl Leadership<'_> {
                 retention_ms: settings
                     .retention_seconds
                     .map(|seconds| seconds.saturating_mul(1000)),
+                shard_count,
                 banks,
                 groups,
             }
