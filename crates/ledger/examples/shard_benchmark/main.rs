@@ -81,6 +81,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let history_directory = (arguments.history_directory.as_deref()).unwrap_or(directory.path());
     let config_file = ConfigFile::load(&cluster.get_manifest().processes[0].config_file)?;
     let cluster_id = load_records(&config_file.config)?.get_record().cluster_id;
+    let start = Instant::now();
     prefill::prefill_shard(
         &data_directories,
         cluster_id,
@@ -88,6 +89,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         arguments.retained,
     )
     .await?;
+    println!("prefill: {:.1?}", start.elapsed());
     start_replicas(&cluster).await?;
     let load = Load::start(&cluster, arguments.retained).await?;
     let phase = Phase {

@@ -23,7 +23,9 @@ use futures::future::{BoxFuture, ready};
 use crate::load::{DAY_MS, select_bank};
 
 /// The jobs between two snapshots, so that the trees get the shape of a real history.
-const BATCH_COUNT: usize = 13_000;
+const BATCH_COUNT: u64 = 13_000;
+/// The same for older jobs, which compaction merges in any case.
+const OLD_BATCH_COUNT: u64 = 20 * BATCH_COUNT;
 /// The jobs are decided at an even rate, in this time from 1970 on.
 const HISTORY_MS: u64 = 32 * DAY_MS;
 
@@ -70,14 +72,19 @@ async fn write_history(directory: &Path, job_count: u64) -> Result<Bytes> {
         now: Timestamp(0),
         ..TestLog::default()
     };
-    for first in (0..job_count).step_by(BATCH_COUNT) {
-        for number in (first..job_count).take(BATCH_COUNT) {
-            let mut record = build_terminal_entry(number).record;
-            record.header.submitter = select_bank(number);
-            let delay_ms = (number + 1) * HISTORY_MS / job_count - log.now.0;
-            store.append_entry(Arc::new(log.append_decided_job(delay_ms, record)));
+    for number in 0..job_count {
+        let mut record = build_terminal_entry(number).record;
+        record.header.submitter = select_bank(number);
+        let delay_ms = (number + 1) * HISTORY_MS / job_count - log.now.0;
+        store.append_entry(Arc::new(log.append_decided_job(delay_ms, record)));
+        let remaining_count = job_count - 1 - number;
+        let batch_count = match remaining_count < 4 * OLD_BATCH_COUNT {
+            true => BATCH_COUNT,
+            false => OLD_BATCH_COUNT,
+        };
+        if remaining_count.is_multiple_of(batch_count) {
+            store.clone().persist_entries(0).await?;
         }
-        store.clone().persist_entries(0).await?;
     }
     Ok(log.state.encode())
 }
