@@ -41,9 +41,8 @@ where
 {
     install_logger()?;
     let thread_count = count_threads(file.config.node)?;
-    let api_thread_count = thread_count / 2;
-    let runtime = build_runtime(thread_count - api_thread_count)?;
-    let api_runtime = (api_thread_count > 0).then(|| build_api_runtime(api_thread_count));
+    let runtime = build_runtime(thread_count)?;
+    let api_runtime = (thread_count > 1).then(|| build_api_runtime(thread_count));
     let api_runtime = api_runtime.transpose()?;
     let result = runtime.block_on(supervise_role(file, |context| {
         run_role(NodeContext {
