@@ -1,6 +1,6 @@
 //! Single reads of the trees, on a thread of their own.
 //!
-//! A read waits for the fsync of any change to a tree's manifest, so none runs on a runtime thread.
+//! A read can wait for the disk, so none runs on a runtime thread.
 //! Waking a thread costs more than a read, so the reads of all runnable tasks go as one batch.
 
 use std::{

@@ -5,6 +5,7 @@ mod error;
 mod lookups;
 mod memory;
 mod read_tracker;
+mod tree;
 mod trees;
 
 use std::{ops::Range, sync::Arc, time::Duration};

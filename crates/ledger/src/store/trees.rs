@@ -10,7 +10,7 @@ use fjall::{
     config::{PartitioningPolicy, PinningPolicy},
 };
 
-use super::{EntryKey, StoreError, TerminalEntry, memory::EntryIndex};
+use super::{EntryKey, StoreError, TerminalEntry, memory::EntryIndex, tree::Tree};
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// Level 1 holds four tables, and is rewritten after every four ingestions. So tables are sized
@@ -28,11 +28,11 @@ const END_KEY: [u8; 19] = [0xff; 19];
 
 pub(super) struct Trees {
     /// Maps a sequence number to its entry.
-    entries: Keyspace,
+    entries: Tree,
     /// Maps a bank sequence number to a sequence number.
-    bank_index: Keyspace,
+    bank_index: Tree,
     /// Maps a job key, or the longer key of a reference, to a sequence number.
-    job_index: Keyspace,
+    job_index: Tree,
     database: Database,
 }
 
@@ -53,16 +53,14 @@ fn encode_key(key: EntryKey) -> Vec<u8> {
     }
 }
 
-fn read_value(tree: &Keyspace, key: &[u8]) -> Result<Option<Slice>, StoreError> {
-    tree.get(key).map_err(StoreError::wrap_read_error)
-}
-
 fn read_row(row: Guard) -> Result<(Slice, Slice), StoreError> {
     row.into_inner().map_err(StoreError::wrap_read_error)
 }
 
-fn read_end(tree: &Keyspace) -> Result<u64, StoreError> {
-    Ok(read_value(tree, &END_KEY)?.map_or(0, |value| (&value[..]).get_u64()))
+fn read_end(tree: &Tree) -> Result<u64, StoreError> {
+    Ok(tree
+        .read_value(&END_KEY)?
+        .map_or(0, |value| (&value[..]).get_u64()))
 }
 
 /// The library runs one compaction step for each ingestion, and a deep tree or a large ingestion
@@ -81,17 +79,19 @@ impl Trees {
             .open()?;
         // Partitioned indexes and filters pass through the cache, so memory does not grow with the data.
         let open_tree = |name, table_bytes, is_always_hit| {
-            database.keyspace(name, || {
-                let compaction = Leveled::default()
-                    .with_table_target_size(table_bytes)
-                    .with_level_ratio_policy(vec![LEVEL_RATIO]);
-                KeyspaceCreateOptions::default()
-                    .compaction_strategy(Arc::new(compaction))
-                    .expect_point_read_hits(is_always_hit)
-                    .index_block_partitioning_policy(PartitioningPolicy::all(true))
-                    .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                    .index_block_pinning_policy(PinningPolicy::all(false))
-            })
+            database
+                .keyspace(name, || {
+                    let compaction = Leveled::default()
+                        .with_table_target_size(table_bytes)
+                        .with_level_ratio_policy(vec![LEVEL_RATIO]);
+                    KeyspaceCreateOptions::default()
+                        .compaction_strategy(Arc::new(compaction))
+                        .expect_point_read_hits(is_always_hit)
+                        .index_block_partitioning_policy(PartitioningPolicy::all(true))
+                        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                        .index_block_pinning_policy(PinningPolicy::all(false))
+                })
+                .map(Tree::new)
         };
         Ok(Self {
             entries: open_tree("entries", ENTRY_TABLE_BYTES, true)?,
@@ -101,12 +101,14 @@ impl Trees {
         })
     }
 
-    fn list_trees(&self) -> [&Keyspace; 3] {
+    fn list_trees(&self) -> [&Tree; 3] {
         [&self.job_index, &self.bank_index, &self.entries]
     }
 
     pub fn is_empty(&self) -> bool {
-        self.list_trees().iter().all(|tree| tree.table_count() == 0)
+        self.list_trees()
+            .iter()
+            .all(|tree| tree.keyspace.table_count() == 0)
     }
 
     /// Returns the sequence number after the newest entry that all trees have.
@@ -114,7 +116,7 @@ impl Trees {
         let end = read_end(&self.entries)?.min(read_end(&self.bank_index)?);
         // A redelivery has no row in the job index, and releases up to b509b2b did not raise its end for one.
         let job_index_end = read_end(&self.job_index)?.min(end);
-        for row in (self.entries).range(job_index_end.to_be_bytes()..end.to_be_bytes()) {
+        for row in (self.entries.keyspace).range(job_index_end.to_be_bytes()..end.to_be_bytes()) {
             let entry = TerminalEntry::decode(&read_row(row)?.1)?;
             if !entry.is_redelivery {
                 return Ok(entry.sequence);
@@ -130,8 +132,11 @@ impl Trees {
 
     /// Reads every row, which verifies the checksum of its block.
     pub fn scan_rows(&self) -> Result<(), StoreError> {
-        (self.list_trees().into_iter().flat_map(Keyspace::iter))
-            .try_for_each(|row| read_row(row).map(drop))
+        (self
+            .list_trees()
+            .into_iter()
+            .flat_map(|tree| tree.keyspace.iter()))
+        .try_for_each(|row| read_row(row).map(drop))
     }
 
     /// Reads every row, and fails unless each of `sequences` is stored and indexed.
@@ -146,7 +151,9 @@ impl Trees {
             for key in get_entry(EntryKey::Sequence(sequence))?.list_keys() {
                 // After a crash between two ingestions, a reused key names an entry that only the log has.
                 if let Err(error) = get_entry(key)
-                    && read_value(self.select_tree(key), &encode_key(key))?
+                    && self
+                        .select_tree(key)
+                        .read_value(&encode_key(key))?
                         .is_none_or(|value| (&value[..]).get_u64() < end)
                 {
                     return Err(error);
@@ -156,7 +163,7 @@ impl Trees {
         Ok(())
     }
 
-    fn select_tree(&self, key: EntryKey) -> &Keyspace {
+    fn select_tree(&self, key: EntryKey) -> &Tree {
         match key {
             EntryKey::Sequence(_) => &self.entries,
             EntryKey::Bank(..) => &self.bank_index,
@@ -165,11 +172,11 @@ impl Trees {
     }
 
     pub fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
-        let mut value = read_value(self.select_tree(key), &encode_key(key))?;
+        let mut value = self.select_tree(key).read_value(&encode_key(key))?;
         if let Some(sequence) = &value
             && !matches!(key, EntryKey::Sequence(_))
         {
-            value = read_value(&self.entries, sequence)?;
+            value = self.entries.read_value(sequence)?;
         }
         Ok(value
             .map(|value| TerminalEntry::decode(&value).map(Arc::new))
@@ -182,7 +189,7 @@ impl Trees {
         keys: Range<EntryKey>,
         max_count: usize,
     ) -> Result<Vec<u64>, StoreError> {
-        let rows = (self.job_index).range(encode_key(keys.start)..encode_key(keys.end));
+        let rows = (self.job_index.keyspace).range(encode_key(keys.start)..encode_key(keys.end));
         let parse_sequence = |key: Slice| (&key[key.len() - size_of::<u64>()..]).get_u64();
         rows.take(max_count)
             .map(|row| Ok(parse_sequence(read_row(row)?.0)))
@@ -208,7 +215,7 @@ impl Trees {
                 END_KEY.into(),
                 Some(former_end.max(end).to_be_bytes().into()),
             );
-            let mut ingestion = tree.start_ingestion()?;
+            let mut ingestion = tree.keyspace.start_ingestion()?;
             for (key, value) in rows {
                 match value {
                     Some(value) => ingestion.write(key, value)?,
@@ -216,7 +223,8 @@ impl Trees {
                 }
             }
             ingestion.finish()?;
-            limit_backlog(tree)?;
+            limit_backlog(&tree.keyspace)?;
+            tree.publish_tables();
         }
         Ok(())
     }
@@ -235,7 +243,7 @@ impl Trees {
     pub fn discard_entries(&self, mut start: u64, batch_size: usize) -> Result<(), StoreError> {
         loop {
             let mut changes = Vec::new();
-            let rows = (self.entries).range(start.to_be_bytes()..u64::MAX.to_be_bytes());
+            let rows = (self.entries.keyspace).range(start.to_be_bytes()..u64::MAX.to_be_bytes());
             for row in rows.take(batch_size) {
                 let entry = TerminalEntry::decode(&read_row(row)?.1)?;
                 changes.extend(entry.list_keys().map(|key| (key, None)));
@@ -258,13 +266,18 @@ impl Trees {
     ) -> Result<u64, StoreError> {
         let mut changes = Vec::new();
         let mut new_start = start;
-        for item in (self.entries.range(start.to_be_bytes()..end.to_be_bytes())).take(max_count) {
+        for item in (self
+            .entries
+            .keyspace
+            .range(start.to_be_bytes()..end.to_be_bytes()))
+        .take(max_count)
+        {
             let (sequence, value) = read_row(item)?;
             let entry = TerminalEntry::decode(&value)?;
             for key in entry.list_keys() {
                 // The entry may have been moved, or a later job may have reused its ID.
                 if !matches!(key, EntryKey::Sequence(_))
-                    && read_value(self.select_tree(key), &encode_key(key))?.as_ref()
+                    && self.select_tree(key).read_value(&encode_key(key))?.as_ref()
                         == Some(&sequence)
                 {
                     changes.push((key, None));
@@ -274,8 +287,13 @@ impl Trees {
         }
         self.ingest_changes(&changes, 0)?;
         if new_start > start {
-            (self.entries.tree.drop_range(..new_start.to_be_bytes()))
-                .map_err(fjall::Error::from)?;
+            (self
+                .entries
+                .keyspace
+                .tree
+                .drop_range(..new_start.to_be_bytes()))
+            .map_err(fjall::Error::from)?;
+            self.entries.publish_tables();
         }
         Ok(new_start)
     }
@@ -285,6 +303,29 @@ impl Trees {
 mod tests {
     use super::*;
     use crate::{store::memory::index_entry, testing::build_terminal_entry};
+
+    #[test]
+    fn lookup_does_not_wait_for_a_change_of_the_manifests() {
+        let directory = tempfile::tempdir().unwrap();
+        let (trees, mut index) = (
+            Trees::open(directory.path()).unwrap(),
+            EntryIndex::default(),
+        );
+        let entry = Arc::new(build_terminal_entry(1));
+        index_entry(&mut index, &entry);
+        trees.write_entries(&index).unwrap();
+        let key = EntryKey::Job((&entry.record.header).into());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::scope(|scope| {
+            let _locks =
+                (trees.list_trees()).map(|tree| tree.keyspace.tree.get_version_history_lock());
+            scope.spawn(|| sender.send(trees.get_entry(key).unwrap().unwrap().sequence));
+            assert_eq!(
+                receiver.recv_timeout(std::time::Duration::from_secs(60)),
+                Ok(entry.sequence)
+            );
+        });
+    }
 
     #[test]
     fn index_row_may_name_an_unwritten_entry_but_no_missing_one() {
