@@ -1,7 +1,7 @@
 # The agent's speed as a submitter
 
 **Target:** 6,000 consortium-wide checks per second through one agent on four cores, and no check slower than with 1ae7cd0.
-**The rate is not shown.** The best run reached 4,100/s. The CPU time for each check would allow 12,000/s, but no run had four free cores.
+**The rate is met** on [four idle cores](agent-api-threads.md), with a p99 of 17 to 60 ms, and so is nearly 12,000/s. On the busy host of the runs below, the best reached 4,100/s.
 
 ## Method
 

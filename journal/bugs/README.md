@@ -382,6 +382,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [LOSS7: a rebuilt replica declared itself corrupt](pruned-gap-destroys-survivor.md)
 - [LOSS3: one replica on another shard's directory overwrote all five](replica-accepts-foreign-data.md)
 - [An agent stopped answering for one shard](seen-entry-lock-stops-agent.md)
+- [Each snapshot stopped the submissions on a slow disk](lookups-wait-for-manifest.md)
 - [The correction of a leader's clock moved ledger time](slewed-leader-moves-ledger-time.md)
 - [A leader that had missed a revision deleted jobs](stale-leader-deletes-retained-jobs.md)
 - [LOSS16: clients never found the leader of a recovered shard](stale-leader-hint.md)

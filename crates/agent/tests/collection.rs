@@ -21,7 +21,7 @@ use bulwark_types::{
     time::Timestamp,
     wire,
 };
-use support::{AGENT, LEDGER_START_TIME, TestWorld, WAIT_TIMEOUT};
+use support::{AGENT, API_RUNTIME, LEDGER_START_TIME, TestWorld, WAIT_TIMEOUT};
 
 #[tokio::test]
 async fn agent_applies_its_policies_and_budget_and_keeps_the_input_of_unreachable_members() {
@@ -57,6 +57,23 @@ async fn agent_applies_its_policies_and_budget_and_keeps_the_input_of_unreachabl
             is_stored.then_some(digest)
         );
     }
+}
+
+#[tokio::test]
+async fn agent_contributes_while_the_threads_of_its_api_are_busy() {
+    let world = TestWorld::start().await;
+    let (start_sender, start) = tokio::sync::oneshot::channel();
+    let (end_sender, end) = std::sync::mpsc::channel::<()>();
+    API_RUNTIME.spawn(async move { (start_sender.send(()), end.recv()) });
+    start.await.unwrap();
+    let response = world.get_json("/openapi.json");
+    for job in 0..5 {
+        let vote = world.request_vote(world.build_batch_header(job..job + 1), false);
+        assert!(vote.await.unwrap().input_digest.is_some());
+    }
+    assert!(!response.is_finished());
+    drop(end_sender);
+    assert_eq!(response.await.unwrap().0, 200);
 }
 
 #[tokio::test]

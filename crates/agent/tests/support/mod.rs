@@ -7,7 +7,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
     path::Path,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -43,6 +43,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::{
+    runtime::{self, Runtime},
     sync::mpsc,
     task::JoinHandle,
     time::{Instant, sleep, timeout},
@@ -60,6 +61,12 @@ pub const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub const AGENT: NodeId = NodeId::Agent(AgentId {
     bank: BankId(0),
     index: 0,
+});
+
+/// Serves each agent's HTTP API, on one thread.
+pub static API_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).enable_all().build().unwrap()
 });
 
 /// A request that waits for the test's answer.
@@ -148,6 +155,7 @@ impl TestWorld {
         config.query_budget.max_query_count = 5;
         let table = toml::Table::try_from(&config).unwrap();
         context.agent_table = tokio::sync::watch::channel(Some(table).into()).1;
+        context.api_runtime = Some(API_RUNTIME.handle().clone());
         let readiness = context.readiness.clone();
         let started_at = Instant::now();
         let (sender, ledger_calls) = mpsc::unbounded_channel();
