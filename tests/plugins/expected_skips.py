@@ -3,6 +3,7 @@
 import pytest
 
 EXPECTED_REASONS = {
+    "needs root and BULWARK_FAULT_MATRIX=1",
     "a time namespace needs root with CAP_SYS_ADMIN and CAP_SYS_TIME",
     "one core is too slow to start the cluster",
 }

@@ -224,7 +224,10 @@ async fn report_connections_forever(
         ledger.record_connections(|agent| is_connected(NodeId::Agent(agent)));
         let topology = topology.borrow().clone();
         let nodes = topology.list_endpoints().map(|(node, _)| node);
-        ledger.record_clients(nodes.filter(|&node| is_connected(node)));
+        // A stalled connection closes only after 1.5 s, which is half of the default timeout.
+        ledger.record_clients(
+            nodes.filter(|&node| network.has_working_inbound_connection(node, Channel::Ledger)),
+        );
     }
 }
 

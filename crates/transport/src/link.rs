@@ -215,6 +215,10 @@ impl Link {
         drop(receiver.wait_for(|&has_ended| has_ended).await);
     }
 
+    pub(crate) fn is_failing(&self) -> bool {
+        *self.is_failing.borrow()
+    }
+
     pub(crate) fn set_failing(&self, is_failing: bool) {
         self.is_failing.send_replace(is_failing);
     }

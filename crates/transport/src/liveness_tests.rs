@@ -29,7 +29,7 @@ struct Replica {
     socket: RawFd,
     call: BoxFuture<'static, Result<Bytes, CallError>>,
     responder: Responder,
-    _process: (Network, Inbox),
+    process: (Network, Inbox),
 }
 
 /// A worker with one connection to each of three replicas. None has unacknowledged data.
@@ -79,7 +79,7 @@ async fn start_idle_client() -> IdleClient {
                 .unwrap(),
             call: call.boxed(),
             responder,
-            _process: process,
+            process,
         });
     }
     sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
@@ -118,4 +118,26 @@ async fn single_stall_of_an_idle_link_is_reported_and_loses_no_call() {
     }
     replica.responder.respond(Bytes::new());
     replica.call.await.unwrap();
+}
+
+#[tokio::test]
+async fn stalled_inbound_connection_stays_open_and_is_not_working() {
+    let client = start_idle_client().await;
+    let (network, replica) = (&client.network, &client.replicas[0]);
+    let wait_until_working = async |expected| {
+        while network.has_working_inbound_connection(replica.node, Channel::Batch) != expected {
+            // The response is the write whose retransmissions show a stall.
+            let call =
+                (replica.process.0).call(network.get_node(), Channel::Batch, Bytes::new(), TIMEOUT);
+            drop(call.await);
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_until_working(true)).await.unwrap();
+    let is_inbound = |socket: &RawFd| client.replicas.iter().all(|entry| entry.socket != *socket);
+    (client.stalled_sockets.lock()).extend((0..4096).filter(is_inbound));
+    timeout(TIMEOUT, wait_until_working(false)).await.unwrap();
+    assert!(network.has_inbound_connection(replica.node, Channel::Batch));
+    client.stalled_sockets.lock().clear();
+    timeout(TIMEOUT, wait_until_working(true)).await.unwrap();
 }

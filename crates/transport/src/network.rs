@@ -180,6 +180,12 @@ impl Network {
         (self.0.server.get_client_link(peer, channel)).is_some_and(|link| link.has_session())
     }
 
+    /// Like [`Self::has_inbound_connection`], but false while the connection's packets are dropped.
+    pub fn has_working_inbound_connection(&self, peer: NodeId, channel: Channel) -> bool {
+        (self.0.server.get_client_link(peer, channel))
+            .is_some_and(|link| link.has_session() && !link.is_failing())
+    }
+
     /// Queues a message without blocking.
     ///
     /// Delivery is at most once, in any order. Messages are lost only when a connection fails or cannot be opened.

@@ -39,7 +39,7 @@ impl ServiceHealth {
 }
 
 impl Ledger {
-    /// Records the processes that have a connection for requests to this replica.
+    /// Records the processes that have a working connection for requests to this replica.
     pub fn record_clients(&self, clients: impl Iterator<Item = NodeId>) {
         let mut counts = ServiceHealth::default();
         for client in clients {
