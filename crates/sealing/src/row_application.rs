@@ -156,3 +156,73 @@ pub(crate) fn read_section(
         mask_commitment: combine_digests(mask_digests),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use bulwark_types::{
+        ids::{BankId, GroupId, WorkerId},
+        keys::RootSecret,
+        subject::RequestKey,
+        testing::build_application,
+        verdict::VerdictKey,
+    };
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::share_keys::KeyContext;
+
+    /// Otherwise a receipt could name other amounts, or another mask, than the members have used.
+    #[test]
+    fn application_share_other_than_its_digest_is_invalid() {
+        let (rng, group) = (&mut ChaCha8Rng::seed_from_u64(1), GroupId(0));
+        let secret = RootSecret::generate(rng);
+        let keys: [_; GROUP_SIZE] = array::from_fn(|member| {
+            let context = KeyContext {
+                bank: BankId(0),
+                verifying_key: secret.derive_verifying_key(),
+                worker: WorkerId {
+                    group,
+                    member: member as u8,
+                },
+                sealing_key: RootSecret::generate(rng).derive_sealing_key(),
+            };
+            (context.agree_as_bank(&secret.derive_bank_agreement_key())).unwrap()
+        });
+        let amounts = RequestKey([1; 32]).share_application(&build_application(&[5; 4]), group);
+        let mask = &VerdictKey::from_bytes([2; 32])
+            .derive_mask(group, 0)
+            .sharing;
+        let sharing = RowSharing {
+            verdict_nonce: VerdictNonce([3; 16]),
+            options_commitment: Digest::default(),
+            amounts: &amounts,
+            mask,
+        };
+        let (mut original, context) = (Vec::new(), Digest([4; 32]));
+        let blinding = degree_proof::draw_blinding(&mut rng.clone());
+        append_section(&mut original, &sharing, &keys, &context, rng);
+        let shares: [_; GROUP_SIZE] =
+            array::from_fn(|member| join_shares(&amounts[member], &mask[member]));
+
+        for digest_index in 0..2 * GROUP_SIZE {
+            let mut section = original[..SECTION_LENGTH - PROOF_LENGTH].to_vec();
+            section[size_of::<VerdictNonce>() + (1 + digest_index) * size_of::<Digest>()] ^= 1;
+            // A new degree proof fits the changed section, so only the digest can refuse it.
+            let proof = degree_proof::prove_degree(
+                shares.each_ref().map(|shares| &shares[..]),
+                &blinding,
+                &Binding(context.0).compute_digest(&section).0,
+            );
+            section.extend_from_slice(&degree_proof::encode_proof(&proof));
+            for (member, keys) in keys.iter().enumerate() {
+                let result = read_section(section[..].try_into().unwrap(), member, keys, &context);
+                assert_eq!(
+                    result.is_none(),
+                    member == digest_index % GROUP_SIZE,
+                    "digest {digest_index}, member {member}"
+                );
+            }
+        }
+    }
+}
