@@ -177,6 +177,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Review of sealed input 4, shared budgets, recovery and changed tests](review-inputs-and-budgets.md)
 - [Review of plans, input holders, shard growth, restore and rotation](review-plans-growth-rotation.md)
 - [Review of shard removal, the archive, statements and tokens](review-shard-removal-and-archive.md)
+- [Model review: TLS records, unsafe code and relays](review-records-and-relays.md)
 - [Review of the tests that changed with batches](review-test-successors.md)
 - [The independent promise check](promise-check.md)
 - [The promise check after added shards, rotations and inputs without the leader](promise-check-growth-and-rotation.md)
@@ -206,6 +207,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Changed tests of sealing and the evaluator](test-successors-sealing.md)
 - [Tests that changed with the work on shards](test-successors-shards.md)
 - [The simulator's tests on batches](test-successors-simulator.md)
+- [The 61 removed tests that no other entry named](test-successors-unnamed.md)
 - [The worker's tests on batch leases](test-successors-workers.md)
 
 ## Tests and tools

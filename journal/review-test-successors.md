@@ -39,3 +39,27 @@ Two are not ported: the submitter's slow link, which the leader cannot see and `
 
 `known_misses.rs` also exempts runs that had to pass before, such as a long failover (5% lost) and a slow bank (0.7%) on the slowest network. The former expected failures HANG25, HANG26 and HANG28 are among its entries, so
 they are bounded and not fixed. The small shard's test allows 0.1% of late jobs instead of none, and the suite passes only with seed 1.
+
+## Second review
+
+Another model that wrote none of the changes repeated the list at 4eb3bea2: 444 tests and 6 planted bugs of 1ae7cd0 are gone. It read the bodies of the 444, without their helpers and parameter lists, and those of the successors that the journal names.
+It matched the other successors by name, such as PostgreSQL's that have kept nearly the same one. [An entry of its own](test-successors-unnamed.md) has the 61 that were not named.
+
+| Gap | Now |
+|---|---|
+| No test compared a member's shares with their digest, so its planted bug ran no test. **Reading had accepted the named successor;** only running the planted bug showed it. | `application_share_other_than_its_digest_is_invalid` is back, also for the mask |
+| The test of an unreachable leader had a weaker successor, which hid that its bug was still open | [Fixed and restored](bugs/unreachable-leader-expires-jobs.md) |
+| Two applications, book claims, outage statements, live jobs of an earlier release and wrong signers had no successor | [Each has one](test-successors-sealing.md). Every vote in the contributor's tests must also name its book. All passed at once. |
+| The import of budgets shares types with the journal's own format, and its tests encoded some of them. No test had first deadlines or a former peak. | `bytes_of_1ae7cd0_keep_their_meaning` |
+| The import of version 1 had one bucket, and not 2,500 | 20,000, with a failure after the first sync |
+| The planted bug `expire-lost-job` no longer compiled | Refreshed |
+| No planted bug logged the ciphertext that every bank can read, or dropped a book's claim | `log-encrypted-borrower`, `drop-book-claim` |
+
+Two successors of PostgreSQL's tests remain weaker, as [their entry](test-successors-postgres.md) says: a wrong unit in one branch of both views, and a view that casts a numeric ID to text.
+
+A planted bug proves nothing if its test fails for another reason. On a starved host `ignore-policy-in-force` counted as caught because the cluster did not start. Read the assertion that the script prints.
+
+**The fault matrix** passed 46 of 47 cells at 4eb3bea2, with no violated promise. `coordinator.outbound` ran at a load average of 240 to 310: commits took up to 0.8 s, two jobs expired, and 157 checks got 429 within 15 s.
+It then passed four times at a load average of 180, twice with the same seed. The host is the likely cause, but the refusals went on for some seconds in which admitted checks were quick, and **that is not explained.**
+
+**Dead code.** A search for items without a user found four, one enum variant and three dependencies, which are deleted. `LedgerRequest::Bank` has no sender outside tests, and stays. The ten largest repeated passages are the ledger's frozen formats.

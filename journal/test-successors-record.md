@@ -6,7 +6,7 @@
 | `ledger/shard/settings::restore_omits_no_bank_that_has_joined_since_the_backup`, `revisions::a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining` | `revisions::a_restore_keeps_a_member_bank_a_member_and_an_added_bank_inactive` |
 | `revisions::a_new_bank_is_missing_until_the_submitter_and_four_members_have_it`, `revisions::neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_missing` | Late workers: `a_bank_that_is_activated_early_is_missing_until_four_members_have_it`, `the_submitters_candidates_do_not_decide_whether_a_new_bank_is_missing`. Late agents: the first `activation` test, which allows no incomplete check. |
 | `revisions::a_removed_bank_is_asked_until_one_replica_has_the_revision` | `a_removed_bank_is_asked_until_three_replicas_have_the_revision` |
-| `absences::submitter_cannot_declare_a_joining_bank_missing` | Renamed to `submitter_cannot_declare_a_just_activated_bank_missing` |
+| `absences::submitter_cannot_declare_a_joining_bank_missing` | `just_activated_bank_is_not_missing` |
 | `membership::a_bank_joins_and_later_moves_its_agent_with_its_root_secret`, the users of `publish_new_bank`, the random rollouts of `revisions` and `rollouts` | The same assertions. They follow the new procedures, with `activate` and `deactivate`. |
 | The `ledger/shard` tests that edited the topology's settings | The same assertions. They install a revision with its record. |
 | `provisioning::unsafe_revisions_are_refused`, `released::released_authority_accepts_a_released_join_request`, `released::worker_stops_at_a_key_file_of_a_newer_release` | The same assertions. The stale bundle has its record, and a released directory is adopted first. |

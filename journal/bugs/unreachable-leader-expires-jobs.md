@@ -11,6 +11,17 @@ have timed out, after about 1.5 s, and four checks at 250 ms have agreed. The su
 **At first not fixed.** Fewer checks would move leadership whenever clients reconnect. A faster signal needs clients to tell the followers that the leader does not
 answer, which is a change of the protocol.
 
-**Fix.** Clients now call the leader [through a follower](../outages.md), and do not wait for that handover.
+**Wrongly closed.** [Relays](../outages.md) seemed to fix it: the cell passed twice, and its test was removed. But the followers cannot connect to that leader either, so no call is relayed.
+A run passed whenever the checks from the fault's start were refused and not admitted, and 25 s of load diluted three late jobs to under 1%. A model review ran the removed test's 10 s again, and 3 of 10 runs failed.
 
-**Test.** The cell passed with 366 of 366 and 331 of 331 admitted jobs on time. It failed once on a host that was so starved that a run without any fault lost a quarter of its checks.
+**Fix.** A replica counts a client only while its connection is not stalled. The kernel shows a stall after about 0.3 s, and one stall tests all other connections, so the protocol needs no change. The four checks remain.
+
+Development builds side by side on four cores, `scripts/test-fault-matrix --duration 10 leader.inbound` with the seeds 1, 1, 1, 2 and 3, at a load average of about 180. The builds also differ by half an hour of unrelated commits.
+
+| | Before | After |
+|---|---|---|
+| From the fault to the handover | 2.55 to 2.89 s | 1.16 to 1.43 s |
+| Refused checks in a run | 22 to 48 | 0 |
+| Late jobs in a run | 0, 0, 0, 3, 3 | 0 |
+
+**Tests.** `test_admitted_jobs_are_on_time_when_the_leader_becomes_unreachable` is back, unmarked. It needs root, so CI runs only `stalled_inbound_connection_stays_open_and_is_not_working`.
