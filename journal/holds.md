@@ -60,7 +60,22 @@ whatever it misses, it reads from the shards when it joins. The journal is untou
 
 On an idle 32-core host, with 16 groups and all 60 banks, a hold on every check lowered the capacity from 1,533 to 1,426 checks/s, or 7%, in one run of a2239db9. The agents took 5.0 CPU-ms instead of 3.8.
 That is one sync of the file and one read of the job's outcome for each hold. In three pairs of clusters that ran at once on a busy host (10 banks, 100 checks/s), a hold added 0.95 to 1.3 CPU-ms at the agents and 0.5 to 1.3 at the ledger.
-The effect on p99 was below that host's noise. By construction, a sole agent adds one sync, and siblings add one round trip before the submission and one before a result is shown.
+
+The targets are 15% of the capacity, and one round trip at p99. `benchmarks/holds_and_reviews.py holds review --agents-per-bank 2 --shards 2` measured them on an idle 32-core AMD EPYC VM, with the profile `simulation`, 16 groups,
+60 banks and a 20 ms round trip between any two processes, siblings included. Each figure is one of three runs of 10 s, after 5 s of warm-up. The code was that of 0fd7dd99 for the first row, and of 955bc3cf for the others.
+
+| Cluster and load | Without holds | A hold on every check | Change |
+|---|---|---|---|
+| Two agents, two shards, 2,200/s offered: checks/s | 1,041, 1,087, 1,095 | 884, 870, 938 | -15, -20, -14% |
+| 1,400/s offered | 902, 1,055, 1,057 | 928, 893, 970 | +3, -15, -8% |
+| 300/s: p99 in ms | 315, 325, 323 | 385, 400, 383 | +70, +75, +60 |
+| One agent, one shard, 300/s for 7 s: p99 | 245, 260, 254 | 245, 255, 255 | 0, -5, +1 |
+
+The first run without holds at 1,400/s had a busy host. A refused check also places and withdraws its claim, so the loss grows with the overload. **The capacity is at its target near saturation, and misses it under twice the load.**
+
+**With two shards and siblings 20 ms apart, p99 rises by three to four round trips.** By construction, the copy in a second shard takes two before the submission, one to its leader and one for the commit. The sibling's copy runs beside it.
+A third precedes the result, until the sibling has it. Each prevents a wrong answer: see `bugs/single-copy-misses-hold.md` and `bugs/hold-outlasts-its-end.md`. Untried: send the submission at once, and let the leader ask no bank
+until the agent reports both copies. That hides the way to the leader and the wait for a batch, about one round trip, for one more message.
 
 ## Tests
 
@@ -82,3 +97,11 @@ With `tests/mutations/hold-counts-only-after-admission.patch`, the same checker 
 | 10 | 2 | 5,124 | 5,116 | 10 | 99.7% |
 
 The second and third runs overlapped a run of CI. 120 agents overload those cores, and a further such run was stopped for that reason, without its check.
+
+After the fixes of both files in `bugs/` above, `benchmarks/races.py` ran three times on 955bc3cf, in the dev profile on 4 cores of a busy host. It also erases and stalls agents' disks. None of the 11,981 races had a violation.
+
+| Options | Faults | Races offered | Races counted | Largest | Checks admitted |
+|---|---|---|---|---|---|
+| `--banks 10 --race-rate 14 --seed 1` | 105 | 5,211 | 5,070 | 10 | 96% |
+| `--banks 60 --agents-per-bank 1 --race-rate 5 --seed 2` | 98 | 1,873 | 1,848 | 60 | 93% |
+| `--banks 10 --race-rate 14 --seed 3` | 97 | 5,105 | 5,063 | 10 | 98% |

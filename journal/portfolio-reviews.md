@@ -41,7 +41,7 @@ On real processes (10 banks, 2 groups, loopback, dev profile, 4 cores of a machi
 | `background` | 219, 124 | 80, 91 ms | 135, 207 ms |
 | `live`, 256 in flight | 261, 241 | 145, 148 ms | 323, 279 ms |
 
-All 4,104 live checks were on time. The noise is too large for a ratio. A million borrowers have not been run.
+All 4,104 live checks were on time. The noise is too large for a ratio.
 
 ## Two references that never followed a change
 
@@ -54,3 +54,27 @@ delays and 300 ms, which costs 0 to 2% of their rate in the model. The new value
 
 **The stock.** A group's full stock was the largest that it had ever offered. After every pool had shrunk by a quarter, background checks got only 429, and live batches waited as if triples were scarce. An offer now has the pool's size, which caps that value.
 A decaying maximum would follow a review's own use down to nothing. The cap includes the one batch by which a pool overshoots: without that it changed every shard's estimates, and one of six seeds of a cold start at a 70 ms round trip refused checks.
+
+## On an idle host
+
+`benchmarks/holds_and_reviews.py review --agents-per-bank 2 --shards 2` ran every process on one idle 32-core AMD EPYC VM, with the profile `simulation`, 16 groups, 60 banks, a 20 ms round trip and 300 live checks/s.
+The file has a million borrowers, and each run stops after 2,851 to 6,527 of them, or about 17 s. The first row takes the capacity of each run, and the others 1,055 checks/s. All 44,889 live checks beside a review were on time.
+
+| Version | The review's checks/s | Of the spare capacity | Live p99, times that without it |
+|---|---|---|---|
+| 0fd7dd99, with the outdated base delay | 354, 194, 129 | 48, 25, 16% | 1.29, 1.13, 1.10 |
+| **955bc3cf** | 402, 353, 376 | 53, 47, 50% | 1.28, 1.34, 1.26 |
+| With longer intervals between batches | 409, 298, 200 | 54, 39, 26% | 1.26, 1.25, 1.16 |
+
+**The live checks meet their targets, and the review misses its 80%.** A million borrowers would take 41 to 47 minutes. One host is the model's shared resource, for which it predicts 54% at 1.36 times. Where triples limit the capacity,
+as on separate machines, it predicts 95 to 99%, which no run has tested. The runs did not record the stock, so the reserve of a pool that loopback cuts to a third may also have limited them.
+
+The model loses that capacity to the cost of each batch, so these intervals were tried while background rows wait. Each cell has the share and the p99 ratio, at 20 ms with 70 and 350 live checks/s.
+
+| Interval | Workers | An agent's CPU | The leader's link | A shared host |
+|---|---|---|---|---|
+| Unchanged | 87%, 1.39; 100%, 1.27 | 71%, 1.35; 69%, 1.36 | 68%, 1.48; 54%, 1.47 | 68%, 1.38; 54%, 1.36 |
+| 15% of the base delay | 29%, 1.53; 34%, 1.68 | 83%, 1.46; 75%, 1.49 | 81%, 1.54; 70%, 1.58 | 82%, 1.45; 72%, 1.44 |
+| Twice the collections' queue, up to that | 87%, 1.38; 100%, 1.27 | 82%, 1.46; 77%, 1.53 | 74%, 1.57; 64%, 1.66 | 74%, 1.48; 64%, 1.44 |
+
+A batch goes to one group, so larger ones wait longer where the workers are the limit. None of 21 other settings met both targets everywhere. The last row is the one that ran on processes, where it lost.
