@@ -30,6 +30,16 @@ The manual listed three of these as limits. Each lets a check approve a stacker.
 **Cost.** With two or more shards, a claim takes two entries and one more commit, beside the sync of the file. A withdrawn claim replaces its copy, so refused checks do not fill the tables.
 With two of three or more shards down, a restarted agent waits, and with all but one down, new holds get 503. After the recovery of a sole shard, a bank waits for each of its agents. None of this is measured yet.
 
+The former code fails the test of each row: with a vote that lacks the hold, with the admission of the claim in flight, and with the acknowledgement of the funding by one shard.
+
+## The first fix was incomplete
+
+An independent model tester restored one of two shards, gave up the other with `remove-shard --force`, and deleted the agent's file. The holds were gone, and the agent was ready. The fix had asked for a restoration only where a
+shard's own recovery ID had changed. An heir lacks claims just as well if its import was abandoned, or if the retired shard had been recovered and not yet restored. Each such history, own or imported, now needs the mark.
+A restoration also writes the copies that the shard had, and the claims of retired shards. The model's mode with recoveries had retired no shard; it now retires and abandons them.
+Some seeds then failed because the model let a recovered shard admit a vote for a batch of its former history, which the ledger does not. The search for their cause showed one more hole. A restarted agent had restored a shard without knowing its sibling's fence, and the sibling took the mark for proof that it had every claim. An agent without a witness now needs its own restoration, or a join.
+Tests: `restoration_by_a_sibling_that_has_forgotten_the_fence_lets_no_fenced_agent_vote`, `heir_gets_the_holds_of_a_shard_that_is_given_up`, `fenced_sibling_has_the_holds_of_a_shard_that_leaves_without_them`.
+
 ## What stays, and why
 
 A bank must contribute and take holds while one shard is down. In each pair, every running process has the same state and gets the same messages. The first history must get a vote, and in the second that vote lacks a hold.

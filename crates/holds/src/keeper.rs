@@ -29,7 +29,7 @@ use crate::{
     claim_store::{ClaimStore, HeldClaims},
     file::decode_file,
     host::Host,
-    membership::Membership,
+    membership::{IncompleteHistory, Membership},
     timing::{CATCH_UP_TIMEOUT, REPLICATION_TIMEOUT},
 };
 
@@ -49,11 +49,11 @@ pub enum HoldError {
     #[error("this agent may lack holds, and cannot read those of shard {0}")]
     SilentShard(ShardId),
     #[error(
-        "shard {0} has been recovered, and the bank's agent with index {1}, which does not answer, may have holds that it lacks; start that agent, or {LOSS_ADVICE}"
+        "shard {0} has been recovered or given up, and the bank's agent with index {1}, which does not answer, may have holds that it lacks; start that agent, or {LOSS_ADVICE}"
     )]
     SilentSibling(ShardId, u8),
     #[error(
-        "shard {0} has been recovered, and no agent has the holds that it may lack; {LOSS_ADVICE}"
+        "shard {0} has been recovered or given up, and no agent has the holds that it may lack; {LOSS_ADVICE}"
     )]
     LostByRecovery(ShardId),
     #[error("some of the bank's holds are under a lost root secret; {LOSS_ADVICE}")]
@@ -81,12 +81,12 @@ struct State {
     write_error: Option<String>,
     /// The epoch in which the outcomes of all claims were last looked up.
     settled_epoch: Option<u64>,
-    /// The recovered histories that are restored once their outboxes are empty.
-    restoring_histories: BTreeSet<ShardHistory>,
-    /// Why a recovered history cannot be restored.
+    /// The histories that are restored once their outboxes are empty.
+    restoring_histories: BTreeSet<IncompleteHistory>,
+    /// Why a history cannot be restored.
     restoration_error: Option<HoldError>,
-    /// The recovered histories whose lost claims the bank has given up.
-    abandoned_histories: BTreeSet<ShardHistory>,
+    /// The histories whose lost claims the bank has given up.
+    abandoned_histories: BTreeSet<IncompleteHistory>,
     /// The shards with entries under a lost root secret, and a ledger time that follows those.
     unreadable_shards: BTreeMap<ShardId, Timestamp>,
 }

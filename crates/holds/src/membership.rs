@@ -19,8 +19,8 @@
 //!   the new epoch to all other shards, and reads them and its unfenced siblings. That suffices because each claim
 //!   is in a second shard before its submission. Only if there is no third shard can a claim go without, while the
 //!   second is silent. It is then on the disk of each unfenced agent.
-//! - A recovered shard lacks claims and fences. No join reads it until an agent that has every claim has
-//!   **restored** it.
+//! - A recovered shard lacks claims and fences, and the heir of a shard that was given up lacks that one's claims.
+//!   No join reads such a table until an agent that has every claim has **restored** it.
 //!
 //! "Every shard" is the set in the register. An agent uses an added shard only once a shard of its join has
 //! that addition and no fence. So a concurrent fence or join either sees the addition, or is seen. A shard leaves
@@ -45,11 +45,21 @@ pub struct Join {
     retired_shards: BTreeSet<ShardId>,
 }
 
+/// A history that began without all entries of its shard: after a recovery, or as an abandoned import.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IncompleteHistory {
+    pub origin: ShardHistory,
+    /// Where its entries belong: `origin`, or the history of its heir.
+    pub table: ShardHistory,
+}
+
 /// The newest page that ended a read of a shard.
 struct Answer {
     recovery_id: u64,
     register: HoldRegister,
     request_number: u64,
+    /// Those of the shard and of its imports.
+    unrestored_histories: Vec<IncompleteHistory>,
 }
 
 #[derive(Default)]
@@ -160,12 +170,10 @@ impl Membership {
             .min_by_key(|other| other.0.wrapping_sub(id.0))
     }
 
-    /// Iterates over the recovered histories that can lack claims.
-    pub fn list_unrestored_histories(&self) -> impl Iterator<Item = ShardHistory> {
-        self.list_shards().filter_map(|id| {
-            let answer = self.get_answer(id)?;
-            (!answer.is_complete(id)).then_some((id, answer.recovery_id))
-        })
+    /// Iterates over the histories whose tables can lack claims.
+    pub fn list_unrestored_histories(&self) -> impl Iterator<Item = IncompleteHistory> {
+        (self.shards.values().flat_map(|shard| &shard.answer))
+            .flat_map(|answer| answer.unrestored_histories.iter().copied())
     }
 
     pub fn record_restoration(&mut self, history: ShardHistory) {
@@ -245,10 +253,18 @@ impl Membership {
         };
         shard.is_silent = false;
         if page.is_last {
+            let table = (id, page.cursor.recovery_id);
+            let unrestored_histories = (page.imported_histories.iter().chain([&table]))
+                .filter(|origin| {
+                    origin.1 != 0 && !page.register.restored_histories.contains(origin)
+                })
+                .map(|&origin| IncompleteHistory { origin, table })
+                .collect();
             shard.answer = Some(Answer {
                 recovery_id: page.cursor.recovery_id,
                 register: page.register.clone(),
                 request_number,
+                unrestored_histories,
             });
         }
         self.apply_answers();
@@ -319,8 +335,10 @@ impl Membership {
                 join.histories.contains(&(other, answer.recovery_id)) && has_history(answer)
             })
         });
-        let is_restored =
-            join.has_shard(id) && answer.register.restored_histories.contains(&history);
+        // Without one, only this agent's own restoration has given it the claims that a lost fence has let pass.
+        let is_restored = join.has_shard(id)
+            && self.proposed.restored_histories.contains(&history)
+            && answer.register.restored_histories.contains(&history);
         (!join.histories.contains(&history)
             && has_history(answer)
             && answer.register.agents[usize::from(self.agent_index)].epoch >= epoch
@@ -336,8 +354,11 @@ impl Membership {
 
     /// Returns whether the agent needs a join, has none in progress, and reaches every shard.
     pub fn can_start_join(&self) -> bool {
+        let is_recovered =
+            |id| (self.get_recovery_id(id)).is_some_and(|r| !self.has_joined((id, r)));
         self.has_heard_shards()
-            && self.get_epoch().or(self.next_epoch).is_none()
+            && self.next_epoch.is_none()
+            && (self.get_epoch().is_none() || self.list_joined_shards().any(is_recovered))
             && self.list_silent_shards().next().is_none()
             && self.list_unrestored_histories().next().is_none()
     }
@@ -432,14 +453,6 @@ impl Membership {
             self.requested_fences.insert(index, (epoch, number));
         }
         is_new
-    }
-}
-
-impl Answer {
-    /// Returns whether shard `id` has lost no claim.
-    fn is_complete(&self, id: ShardId) -> bool {
-        self.recovery_id == 0
-            || (self.register.restored_histories).contains(&(id, self.recovery_id))
     }
 }
 

@@ -1,13 +1,10 @@
-//! Gets every claim to an agent that has started or was fenced, and to a shard that has been recovered.
+//! Gets every claim to an agent that has started or was fenced, and to a shard that has lost some.
 //!
 //! Invariant: where a claim may be lost, the agent gives no vote until the bank has accepted that loss.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bulwark_types::{
-    hold_table::{HoldRegister, ShardHistory},
-    wire,
-};
+use bulwark_types::{hold_table::HoldRegister, wire};
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -17,6 +14,7 @@ use super::{HoldError, HoldKeeper, State, replication::SiblingMessage};
 use crate::{
     claim::{Claim, ClaimId},
     host::Host,
+    membership::IncompleteHistory,
     timing::{FENCE_TIMEOUT, JOIN_INTERVAL, REPLICATION_TIMEOUT},
 };
 
@@ -37,7 +35,7 @@ impl State {
         (self.membership.get_join()).map_or(0, |join| join.get_epoch())
     }
 
-    fn is_restoration_due(&self, history: ShardHistory) -> bool {
+    fn is_restoration_due(&self, history: IncompleteHistory) -> bool {
         !self.restoring_histories.contains(&history)
             && (self.membership.list_unrestored_histories()).any(|other| other == history)
     }
@@ -46,27 +44,27 @@ impl State {
     /// `epochs`, which has the epochs of their joins.
     fn check_restoration(
         &self,
-        history: ShardHistory,
+        history: IncompleteHistory,
         epochs: &BTreeMap<u8, u64>,
         agent_count: u8,
     ) -> Result<(), HoldError> {
         let register = self.membership.get_register();
-        // Another shard has shown that this agent is not fenced.
+        // A shard that has kept the fences has shown that this agent is not fenced.
         let is_complete =
-            self.membership.get_epoch().is_some() && self.membership.has_joined(history);
+            self.membership.get_epoch().is_some() && self.membership.has_joined(history.table);
         if is_complete || self.abandoned_histories.contains(&history) {
             return Ok(());
         }
         let has_ever_joined = |&index: &u8| register.agents[usize::from(index)].epoch > 0;
         let indexes = || (0..agent_count).filter(has_ever_joined);
         if let Some(index) = indexes().find(|index| !epochs.contains_key(index)) {
-            return Err(HoldError::SilentSibling(history.0, index));
+            return Err(HoldError::SilentSibling(history.origin.0, index));
         }
         // A claim is in the file of the agent that has placed it, and of each unfenced one.
         let is_unfenced = |(&index, &epoch)| epoch > 0 && register.admits_vote(index, epoch);
         (indexes().all(|index| epochs[&index] > 0) || epochs.iter().any(is_unfenced))
             .then_some(())
-            .ok_or(HoldError::LostByRecovery(history.0))
+            .ok_or(HoldError::LostByRecovery(history.origin.0))
     }
 }
 
@@ -164,7 +162,7 @@ impl HoldKeeper {
     }
 
     /// Returns once `history` is restored, by any agent, or its outbox has every claim that it can lack.
-    async fn prepare_restoration(&self, host: &impl Host, history: ShardHistory) {
+    async fn prepare_restoration(&self, host: &impl Host, history: IncompleteHistory) {
         let mut epochs = BTreeMap::new();
         while self.state.lock().is_restoration_due(history) {
             let agent_count = host.get_agent_count();
@@ -181,9 +179,9 @@ impl HoldKeeper {
                 let error = state.check_restoration(history, &epochs, agent_count).err();
                 state.restoration_error = error.filter(|_| is_due);
                 if is_due && error.is_none() {
-                    state.fill_outbox(history);
+                    state.fill_outbox(history.table);
                     state.restoring_histories.insert(history);
-                    state.membership.request_read(history.0);
+                    state.membership.request_read(history.table.0);
                 }
                 state.restoration_error
             });

@@ -28,25 +28,24 @@ pub(super) fn list_stored_forms(
     membership: &Membership,
 ) -> Vec<Arc<Claim>> {
     let is_withdrawn = claim.state == ClaimState::Withdrawn;
+    let is_restoring = (membership.list_unrestored_histories()).any(|lost| lost.table.0 == shard);
+    // No agent knows which heir has the table of a retired shard.
+    let may_be_lost = |id| is_restoring && (id == shard || membership.is_retired(id));
     let mut forms = Vec::new();
-    if claim.shard == shard {
-        if claim.recovery_id != recovery_id && !is_withdrawn {
-            let state = match claim.is_changed() {
-                true => ClaimState::Admitted,
-                false => claim.state.clone(),
-            };
-            forms.push(claim.with_state(state));
-        }
-    } else if is_withdrawn {
+    if is_withdrawn {
         // It replaces the copy, which would otherwise stay for the whole time to live.
-        if claim
-            .copy_shard
-            .is_none_or(|copy_shard| copy_shard == shard)
-        {
+        if claim.shard != shard && claim.copy_shard.is_none_or(|id| id == shard) {
             forms.push(claim.clone());
         }
-    } else if claim.copy_shard.is_none() || (recovery_id != 0 && membership.is_retired(claim.shard))
-    {
+    } else if claim.shard == shard && claim.recovery_id == recovery_id {
+        // Only its admission writes it.
+    } else if claim.shard == shard || may_be_lost(claim.shard) {
+        let state = match claim.is_changed() {
+            true => ClaimState::Admitted,
+            false => claim.state.clone(),
+        };
+        forms.push(claim.with_state(state));
+    } else if claim.copy_shard.is_none_or(may_be_lost) {
         forms.push(claim.with_state(ClaimState::Submitted));
     }
     forms.extend(claim.is_changed().then(|| claim.clone()));
@@ -186,9 +185,10 @@ impl HoldKeeper {
                 state.unreadable_shards.remove(&shard);
             }
             state.apply_page(shard, page, &claims);
-            let history = (shard, page.cursor.recovery_id);
-            if state.restoring_histories.contains(&history) && state.outboxes[&shard].1.is_empty() {
-                state.membership.record_restoration(history);
+            if state.outboxes[&shard].1.is_empty() {
+                (state.restoring_histories.iter())
+                    .filter(|history| history.table == (shard, page.cursor.recovery_id))
+                    .for_each(|history| state.membership.record_restoration(history.origin));
             }
             state.membership.record_page(shard, request_number, page);
             is_stored.then_some(page.is_last)

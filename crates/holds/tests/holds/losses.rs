@@ -2,8 +2,11 @@
 
 use std::{rc::Rc, sync::Arc};
 
-use bulwark_holds::{HoldError, JobOutcome::Approved};
-use bulwark_types::keys::RootSecret;
+use bulwark_holds::{
+    HoldError,
+    JobOutcome::{Approved, Declined},
+};
+use bulwark_types::{ids::ShardId, keys::RootSecret};
 
 use crate::support::*;
 
@@ -208,6 +211,84 @@ fn running_agent_that_has_not_heard_of_its_fence_has_the_holds_that_a_recovery_h
         assert!(!is_voting(world, 1, 700).await);
         set_link_cut(world, 0, Node::Agent(1), false);
         is_voting(world, 1, 700).await;
+        assert!(is_voting(world, 1, 700).await);
+    })
+}
+
+#[test]
+fn heir_gets_the_holds_of_a_shard_that_is_given_up() {
+    run_world(0, 1, 2, async |world| {
+        let (process, backup) = (world.get_process(0), world.shards.borrow()[0].clone());
+        for (hold_id, cents, outcome) in [("h-1", 700, Approved), ("h-2", 20, Declined)] {
+            let request = Request {
+                shard: 1,
+                ..build_request(hold_id, cents)
+            };
+            process.run_check(request, outcome).await;
+        }
+        world.recover_shard(0, &backup);
+        assert!(is_voting(world, 0, 700).await);
+        let entry_count = world.shards.borrow()[0].table.entries.size();
+        world.abandon_shard(1, 0);
+        assert!(is_voting(world, 0, 700).await);
+        world.replace_file(0, Vec::new());
+        assert!(is_voting(world, 0, 700).await);
+        assert_eq!(entry_count, 2, "the recovered shard has its copies again");
+    })
+}
+
+#[test]
+fn fenced_sibling_has_the_holds_of_a_shard_that_leaves_without_them() {
+    for is_abandoned in [true, false] {
+        run_world(0, 2, 3, async |world| {
+            let backup = world.shards.borrow()[1].clone();
+            world.crash_agent(1);
+            let request = Request {
+                shard: 1,
+                ..build_request("h-1", 700)
+            };
+            world.get_process(0).run_check(request, Approved).await;
+            world.crash_agent(0);
+            // Shard 2 has the copy.
+            world.retire_shard(2, 1);
+            if is_abandoned {
+                world.abandon_shard(1, 0);
+            } else {
+                world.recover_shard(1, &backup);
+                world.retire_shard(1, 0);
+            }
+            world.shards.borrow_mut()[2].heir = Some(ShardId(0));
+            world.restart_agent(1);
+            assert!(!is_voting(world, 1, 700).await);
+            world.restart_agent(0);
+            assert!(is_voting(world, 1, 700).await);
+            world.crash_agent(0);
+            world.replace_file(1, Vec::new());
+            assert!(is_voting(world, 1, 700).await);
+        })
+    }
+}
+
+#[test]
+fn restoration_by_a_sibling_that_has_forgotten_the_fence_lets_no_fenced_agent_vote() {
+    run_world(0, 2, 3, async |world| {
+        let backup = world.shards.borrow()[0].clone();
+        set_link_cut(world, 0, Node::Agent(1), true);
+        (0..3).for_each(|shard| set_link_cut(world, 1, Node::Shard(shard), true));
+        let request = Request {
+            shard: 1,
+            ..build_request("h-1", 700)
+        };
+        world.get_process(0).run_check(request, Approved).await;
+        (1..3).for_each(|shard| world.set_shard_down(shard, true));
+        world.recover_shard(0, &backup);
+        set_link_cut(world, 0, Node::Agent(1), false);
+        world.restart_agent(0);
+        sleep_ms(1000).await;
+        set_link_cut(world, 1, Node::Shard(0), false);
+        assert!(!is_voting(world, 1, 700).await);
+        (1..3).for_each(|shard| world.set_shard_down(shard, false));
+        world.cut_links.borrow_mut().clear();
         assert!(is_voting(world, 1, 700).await);
     })
 }

@@ -50,7 +50,7 @@ struct Model {
     history: Rc<RefCell<History>>,
     /// By the agent's index, an earlier content of its file.
     old_files: Rc<RefCell<[Vec<u8>; 3]>>,
-    /// If shards are recovered, their backups. No file is lost then, and no shard is retired.
+    /// If shards are recovered, their backups. No file is lost then.
     backups: Option<Rc<RefCell<Vec<TestShard>>>>,
 }
 
@@ -204,7 +204,8 @@ impl Model {
             world.cut_links.borrow_mut().insert(link);
         };
         match world.draw_below(16) {
-            2 | 4..6 | 12 if self.backups.is_some() => self.back_up_or_recover_shard(shard.into()),
+            2 if shard > 0 && self.backups.is_some() => world.abandon_shard(shard, 0),
+            2 | 4..6 if self.backups.is_some() => self.back_up_or_recover_shard(shard.into()),
             0..2 => world.crash_agent(index),
             // Every other restart is from an older copy, unless some claim can be in one of two shards alone.
             2 if self.count_live_shards() != 2 => {

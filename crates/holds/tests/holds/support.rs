@@ -167,11 +167,24 @@ impl World {
 
     /// Replaces `shard` with `backup`, under a new recovery ID.
     pub fn recover_shard(&self, shard: usize, backup: &TestShard) {
+        // An import that follows the backup is abandoned.
+        for (id, other) in (0..).zip(self.shards.borrow_mut().iter_mut()) {
+            let is_imported = (backup.table.register.retired_shards).contains(&ShardId(id));
+            if other.heir == Some(ShardId(shard as u16)) && !is_imported {
+                other.recovery_id = self.rng.borrow_mut().random();
+            }
+        }
         self.shards.borrow_mut()[shard] = TestShard {
             recovery_id: self.rng.borrow_mut().random(),
             is_down: false,
             ..backup.clone()
         };
+    }
+
+    /// Removes a shard whose table and jobs are lost.
+    pub fn abandon_shard(&self, id: u16, heir_id: u16) {
+        self.recover_shard(id.into(), &TestShard::default());
+        self.retire_shard(id, heir_id);
     }
 
     pub fn read_file(&self, index: u8) -> Vec<u8> {
@@ -335,8 +348,11 @@ impl Process {
         let amounts = claims.list_amounts(&is_booked).into_iter();
         world.delay_message().await;
         let shard = &world.shards.borrow()[usize::from(shard)];
-        (!shard.is_down && shard.table.register.admits_vote(self.index, epoch))
-            .then(|| amounts.map(|(_, amounts)| amounts[0]).collect())
+        // A recovery ends every batch.
+        (!shard.is_down
+            && shard.recovery_id == history.1
+            && shard.table.register.admits_vote(self.index, epoch))
+        .then(|| amounts.map(|(_, amounts)| amounts[0]).collect())
     }
 
     /// Returns what a vote in `shard` adds to the balance of borrower `b-1`.
@@ -397,7 +413,7 @@ impl Host for Process {
                 world.find_process(index).is_none() || !world.can_reach(index, Node::Shard(id.0))
             };
             let late_agent_mask = indexes.filter(is_late).map(|index| 1 << index).sum();
-            let imported_histories = ((0..).zip(world.shards.borrow().iter()))
+            let imported_histories: Vec<_> = ((0..).zip(world.shards.borrow().iter()))
                 .filter(|(_, shard)| shard.heir == Some(id))
                 .map(|(id, shard)| (ShardId(id), shard.recovery_id))
                 .collect();
@@ -407,6 +423,7 @@ impl Host for Process {
             );
             shard.table.remove_expired_entries(time);
             shard.table.register.merge_register(&request.register);
+            (shard.table.register.retired_shards).extend(imported_histories.iter().map(|h| h.0));
             (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time));
             Some(HoldPage {
                 late_agent_mask,
