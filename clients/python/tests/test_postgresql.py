@@ -22,6 +22,7 @@ from postgresql import (
     Server,
     Source,
     build_positions,
+    read_manual_example,
     start_pgbouncer,
     start_server,
 )
@@ -39,6 +40,27 @@ from bulwark_client import ApiError
 
 # The least number of verdicts in the last test.
 VERDICT_COUNT = int(os.environ.get("BULWARK_POSTGRESQL_VERDICT_COUNT", "120"))
+# That test then bypasses PgBouncer.
+IS_DIRECT = "BULWARK_POSTGRESQL_IS_DIRECT" in os.environ
+BORROWERS_PER_COMMIT = 4
+PARTITIONED_SCHEMA = """
+    SET ROLE lender; CREATE TEMP TABLE saved AS TABLE loans; DROP TABLE loans CASCADE;
+    CREATE TABLE loans (
+        borrower text, balance numeric, payment numeric, is_variable bool, id serial PRIMARY KEY
+    ) PARTITION BY HASH (id);
+    CREATE TABLE loans_0 PARTITION OF loans FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE loans_1 PARTITION OF loans FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    INSERT INTO loans (borrower, balance, payment) SELECT borrower, balance, payment FROM saved;
+"""
+# Each runs in one transaction, and keeps every position.
+RELOADS = [
+    "UPDATE loans SET id = -id",
+    "CREATE TEMP TABLE saved AS TABLE loans; DELETE FROM loans; INSERT INTO loans TABLE saved",
+    "CREATE TEMP TABLE saved AS TABLE loans; TRUNCATE loans; INSERT INTO loans TABLE saved",
+    "CREATE TABLE successor (LIKE loans); INSERT INTO successor TABLE loans_1; DROP TABLE loans_1; "
+    "ALTER TABLE successor RENAME TO loans_1; "
+    "ALTER TABLE loans ATTACH PARTITION loans_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1)",
+]
 
 
 def read_metrics(source: Source) -> str:
@@ -194,6 +216,10 @@ def test_text_of_the_server_reaches_no_log_and_no_readiness(
 def test_reloads_a_crash_and_a_failover_behind_pgbouncer(source: Source) -> None:
     outcomes: list[str | None] = []
     is_stopped = threading.Event()
+    round_count, writer_count = 1 + VERDICT_COUNT // 2500, 8 if VERDICT_COUNT < 1000 else 32
+
+    def count_verdicts() -> int:
+        return len(outcomes) - outcomes.count("refused")
 
     def commit(statement: str) -> bool:
         with suppress(subprocess.CalledProcessError):
@@ -205,18 +231,22 @@ def test_reloads_a_crash_and_a_failover_behind_pgbouncer(source: Source) -> None
         assert outcome in [expected, "refused"]
         return outcome == expected
 
-    def book_and_check(borrower_id: str) -> None:
+    def book_and_check(writer_index: int) -> None:
+        ids = [f"5{writer_index:04}{index:04}" for index in range(BORROWERS_PER_COMMIT)]
+        array = f"ARRAY{ids}"
         while not is_stopped.is_set():
             for statement, expected in [
-                (f"INSERT INTO loans VALUES ('{borrower_id}', 400000, 3000)", "declined"),
-                (f"DELETE FROM loans WHERE borrower = '{borrower_id}'", "approved"),
+                (f"INSERT INTO loans SELECT unnest({array}), 400000, 3000", "declined"),
+                (f"DELETE FROM loans WHERE borrower = ANY ({array})", "approved"),
             ]:
                 wait_until(partial(commit, statement), "the primary commits")
-                wait_until(partial(check_borrower, borrower_id, expected), "a check has a verdict")
+                for borrower_id in ids:
+                    check = partial(check_borrower, borrower_id, expected)
+                    wait_until(check, "a check has a verdict")
 
     def wait_for_verdicts() -> None:
-        start = len(outcomes)
-        while sum(outcome != "refused" for outcome in outcomes[start:]) < VERDICT_COUNT / 6:
+        expected_count = count_verdicts() + VERDICT_COUNT / (round_count * (len(RELOADS) + 1) + 2)
+        while count_verdicts() < expected_count:
             for writer in writers:
                 assert not writer.done(), writer.result()
             time.sleep(0.1)
@@ -226,22 +256,25 @@ def test_reloads_a_crash_and_a_failover_behind_pgbouncer(source: Source) -> None
         start_server(primary) as standby,
         start_pgbouncer(primary, pool_size=4) as primary_port,
         start_pgbouncer(standby, pool_size=4) as standby_port,
-        source.start_agent(primary.build_connection(primary_port, standby_port)),
-        ThreadPoolExecutor(8) as executor,
+        source.start_agent(
+            primary.build_connection(
+                *([primary.port, standby.port] if IS_DIRECT else [primary_port, standby_port])
+            )
+        ),
+        ThreadPoolExecutor(writer_count) as executor,
     ):
+        primary.run_sql(PARTITIONED_SCHEMA + read_manual_example("sql"))
         source.install_change_log(primary)
         primary.run_sql("ALTER SYSTEM SET synchronous_standby_names = '*'")
         primary.run_pg_ctl("restart")
-        writers = [executor.submit(book_and_check, f"50000000{index}") for index in range(8)]
+        writers = [executor.submit(book_and_check, index) for index in range(writer_count)]
         try:
-            for reload in ["DELETE FROM loans", "TRUNCATE loans", "UPDATE loans SET id = -id"]:
+            for _ in range(round_count):
+                for reload in RELOADS:
+                    wait_for_verdicts()
+                    primary.run_sql(f"SET ROLE lender; LOCK loans; {reload}")
                 wait_for_verdicts()
-                primary.run_sql(
-                    f"LOCK loans; CREATE TEMP TABLE saved AS TABLE loans; {reload}; "
-                    "INSERT INTO loans TABLE saved"
-                )
-            wait_for_verdicts()
-            primary.run_pg_ctl("restart", "--mode=immediate")
+                primary.run_pg_ctl("restart", "--mode=immediate")
             wait_for_verdicts()
             primary.run_pg_ctl("stop", "--mode=immediate")
             standby.run_pg_ctl("promote")
