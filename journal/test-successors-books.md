@@ -9,7 +9,7 @@ what their parser entry point applied. Patterns became the equivalent templates,
 |---|---|
 | `reversed_sign_in_a_row_without_a_payment_is_not_zero_debt` (expected failure) | The same name in `contract_tests`, unmarked |
 | `short_number_within_text_must_be_declared_if_it_is_a_holder`, `further_id_that_touches_letters_or_digits_must_be_declared`, `further_id_without_a_digit_must_be_declared` (expected failures) | `contract_tests::joint_holder_in_any_undeclared_text_refuses_the_book`, with the same cells and their corrected twins |
-| `installment_count_is_no_further_borrower`, `loan_number_is_no_further_borrower` (expected failures) | `contract_tests::number_in_a_declared_column_is_no_further_borrower`. A plain book with such an undeclared column is still refused, which the README lists. |
+| `installment_count_is_no_further_borrower`, `loan_number_is_no_further_borrower` (expected failures) | `contract_tests::number_in_a_declared_column_is_no_further_borrower`. A plain book with such an undeclared column is still refused, which the manual lists as a limit. |
 | `book_without_totals_is_refused_when_truncated_at_a_line_end` (expected failure) | `contract_tests::plain_book_that_is_cut_at_a_line_end_is_the_whole_book_of_another_bank` shows the two equal inputs of the opt-out, and `book_is_refused_when_truncated_at_any_offset` the default. |
 | `old_export_that_equals_a_current_one_is_refused`, `small_replaced_export_with_a_new_modification_time_is_refused` (expected failures) | `book_contract::old_export_with_a_new_modification_time_is_refused_whether_or_not_it_was_in_use` |
 | `debt_of_an_ambiguous_id_is_neither_missed_nor_merged` | No ID is ambiguous, since a declaration with two readings of one text is refused (`types/src/borrower_id/`). |

@@ -43,8 +43,9 @@ borrower 10 refuses a book that has borrower 30: only a list of words in each la
 
 ## What remains
 
-`see 2024` can refer to a year or to a joint holder, and `12-3` to a loan of borrower 12 or to two borrowers. `short_number_within_text_must_be_declared_if_it_is_a_holder` builds both books, and is expected to fail.
+A deployed book declares every column, so all of this concerns plain books alone. `see 2024` can refer to a year or to a joint holder, and `12-3` to a loan of borrower 12 or to two borrowers.
 Refusing both would refuse every undeclared address or note under a format of short numbers.
 
-`further_id_that_touches_letters_or_digits_must_be_declared`, `further_id_without_a_digit_must_be_declared`, `installment_count_is_no_further_borrower` and
-`loan_number_is_no_further_borrower` are also expected to fail.
+The refusal of `LN-200000001` and `10 of 30` was looked at again, and has no sound fix: the file of a bank with that joint holder has the same bytes
+(`plain_book_whose_note_can_name_a_holder_is_read_only_with_a_declaration`). Failing only the checks of the ID in the cell would hide no debt either. But a column of loan numbers would then
+fail checks of unrelated borrowers long after the load, where one refusal names the column and the setting, and plain books are to keep their refusals.

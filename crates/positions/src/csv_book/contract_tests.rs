@@ -155,6 +155,28 @@ fn number_in_a_declared_column_is_no_further_borrower() {
     assert_eq!(amounts, [DEBT, Some([0; 3]), Some([0; 3])]);
 }
 
+/// The cell is a loan's number or a count of installments at one bank, and names a joint holder at another.
+#[test]
+fn plain_book_whose_note_can_name_a_holder_is_read_only_with_a_declaration() {
+    for (note, further_id) in [("LN-200000001", "200000001"), ("10 of 30", "30")] {
+        let read_further_debt = |column: &str, cell: &str, settings: &str| {
+            let text = format!("{HEADER},note{column}\n10,987,0,1,{note}{cell}\n");
+            let settings = format!("require_totals = false\n{settings}");
+            parse_file(text.as_bytes(), &settings, "#{1,9}", 0)
+                .map(|book| get_amounts(&book, further_id))
+        };
+        let error = read_further_debt("", "", "").unwrap_err();
+        assert!(error.contains("may name a further borrower"), "{error}");
+        let ignored = "ignored_columns = ['note']";
+        assert_eq!(read_further_debt("", "", ignored), Ok(Some([0; 3])));
+        let joint = format!("{ignored}\nco_borrower_columns = ['second']");
+        assert_eq!(
+            read_further_debt(",second", &format!(",{further_id}"), &joint),
+            Ok(DEBT)
+        );
+    }
+}
+
 #[test]
 fn reversed_sign_in_a_row_without_a_payment_is_not_zero_debt() {
     let read_amounts = |balance: &str, settings| {
