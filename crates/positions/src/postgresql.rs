@@ -4,7 +4,6 @@
 //! has every transaction that was committed before the lookup. Otherwise it is at most `max_age_seconds` old.
 
 mod barrier;
-mod binary_rows;
 mod catalog;
 mod change_log;
 mod changes;

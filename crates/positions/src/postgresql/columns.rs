@@ -1,4 +1,4 @@
-//! Maps a relation's columns to the book's contract. Every cell is read as text or as an integer, and no amount is rounded.
+//! Maps a relation's columns to the book's contract. Every cell is read as text, and no amount is rounded.
 
 use anyhow::{Context, Result, bail, ensure};
 use bulwark_types::borrower_id::IdSchemes;
@@ -13,16 +13,11 @@ const FRACTION_DIGIT_COUNT: usize = 12;
 /// The resolution of an amount that is not a whole number of cents.
 pub const UNITS_PER_CENT: i128 = 10_i128.pow(FRACTION_DIGIT_COUNT as u32);
 
-/// An SQL expression, and whether it has an integer type.
-type Cell = (String, bool);
-
 /// The SQL expressions of a row's cells: `loan_id`, the amounts in cents, and the holders.
 /// They refer to the relation as `source`.
 #[derive(Clone)]
 pub struct LoanColumns {
     pub cells: Vec<String>,
-    /// For each cell, whether it has an integer type.
-    pub is_integer: Vec<bool>,
     pub loan_id_type: String,
     /// The name of a holder's column whose type has no leading zeros.
     numeric_holder_column: Option<String>,
@@ -53,10 +48,8 @@ impl LoanColumns {
                 column.name
             );
         }
-        let (cells, is_integer) = cells.into_iter().unzip();
         Ok(Self {
             cells,
-            is_integer,
             loan_id_type: loan_id.type_name,
             numeric_holder_column,
         })
@@ -85,7 +78,7 @@ impl Columns {
     }
 
     /// Returns an SQL expression for each amount in cents. The name of its column has its unit.
-    pub fn take_amounts(&mut self) -> Result<Vec<Cell>> {
+    pub fn take_amounts(&mut self) -> Result<Vec<String>> {
         let take_amount = |cents_name: &str| {
             let dollars_name = cents_name.replace("_cents", "_dollars");
             let (column, factor) = match (
@@ -98,11 +91,9 @@ impl Columns {
             };
             let name = &column.name;
             match column.output_function.as_str() {
-                _ if is_integer(&column) && factor.is_empty() => {
-                    Ok((format!("source.{name}"), true))
-                }
+                _ if is_integer(&column) && factor.is_empty() => Ok(format!("source.{name}")),
                 "int2out" | "int4out" | "int8out" | "numeric_out" | "float8out" | "cash_out" => {
-                    Ok((format!("(source.{name}::numeric{factor})"), false))
+                    Ok(format!("(source.{name}::numeric{factor})"))
                 }
                 _ => bail!(
                     "the column {name} has the type {}, expected an integer, numeric, money or double precision",
@@ -121,8 +112,8 @@ fn is_integer(column: &Column) -> bool {
     )
 }
 
-/// A cast of an integer to text would only cost the server time.
-fn format_id(column: &Column) -> Result<Cell> {
+/// An integer's output equals its cast to text, which would only cost the server time.
+fn format_id(column: &Column) -> Result<String> {
     ensure!(
         !column.output_function.starts_with("float"),
         "the column {} has the type {}, which rounds long IDs; cast it to bigint or text",
@@ -130,8 +121,7 @@ fn format_id(column: &Column) -> Result<Cell> {
         column.type_name
     );
     let cast = if is_integer(column) { "" } else { "::text" };
-    let name = escape_identifier(&column.name);
-    Ok((format!("source.{name}{cast}"), is_integer(column)))
+    Ok(format!("source.{}{cast}", escape_identifier(&column.name)))
 }
 
 /// Parses the text of a whole number of cents. Anything else, such as `NaN` or `0.5`, is `None`.

@@ -115,9 +115,9 @@ impl Connection {
         .await
     }
 
-    /// Starts to copy the result of `query`. Each item of the stream has one row in the binary format. Needs a transaction.
+    /// Starts to copy the result of `query`. Each item of the stream is one line. Needs a transaction.
     pub async fn start_copy(&self, query: &str) -> Result<CopyOutStream> {
-        let statement = format!("COPY ({query}) TO STDOUT (FORMAT binary)");
+        let statement = format!("COPY ({query}) TO STDOUT");
         wait_for_response(SNAPSHOT_TIMEOUT, self.client.copy_out(&statement)).await
     }
 }

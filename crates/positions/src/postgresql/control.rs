@@ -67,8 +67,7 @@ impl ControlQuery {
             as_of.type_name
         );
         columns.take_column("row_count")?;
-        let mut sums = vec!["source.row_count".to_owned()];
-        sums.extend(columns.take_amounts()?.into_iter().map(|(cell, _)| cell));
+        let sums = [vec!["source.row_count".into()], columns.take_amounts()?].concat();
         let loan_id = columns.take_column("loan_id").ok();
         let [min, sum] = match &loan_id {
             None => ["", ""],

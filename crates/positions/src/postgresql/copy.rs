@@ -1,13 +1,12 @@
 //! Streams a relation through the validation that every book passes.
 
-use std::{pin::pin, sync::mpsc, thread};
+use std::{borrow::Cow, pin::pin, sync::mpsc, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 
 use super::{
-    binary_rows::parse_rows,
     columns::{HOLDER_OFFSET, parse_cents, parse_units},
     connection::Connection,
     control::{Control, UnusableTotals},
@@ -18,8 +17,8 @@ use super::{
 use crate::{Book, BookBuilder, BookError, BookRules, LoanKey, LoanRow};
 
 const CHUNK_BYTE_COUNT: usize = 1 << 18;
-/// Three keep up with one backend.
-const PARSER_THREAD_COUNT: usize = 3;
+/// Two keep up with one backend.
+const PARSER_THREAD_COUNT: usize = 2;
 
 /// Returns the book and its control record. Blocks its thread, so it needs a runtime of its own.
 pub async fn copy_book(
@@ -30,18 +29,13 @@ pub async fn copy_book(
     layout.columns.check_holder_types(&rules.id_schemes)?;
     let (cells, relation_name) = (&layout.columns.cells, &layout.relation.name);
     let (sender, receiver) = mpsc::sync_channel(4 * PARSER_THREAD_COUNT);
-    let is_integer = layout.columns.is_integer.clone();
-    let cast_cell = |(cell, &is_integer)| match is_integer {
-        true => format!("{cell}::int8"),
-        false => format!("{cell}::text"),
-    };
-    let cells = Vec::from_iter(cells.iter().zip(&is_integer).map(cast_cell));
-    let builder = thread::spawn(move || build_book(receiver, rules, &is_integer));
+    let cell_count = cells.len();
+    let builder = thread::spawn(move || build_book(receiver, rules, cell_count));
     let query = format!("SELECT {} FROM {relation_name} AS source", cells.join(", "));
-    let mut rows = pin!(connection.start_copy(&query).await?);
+    let mut lines = pin!(connection.start_copy(&query).await?);
     let (mut chunk, mut is_complete) = (Vec::new(), true);
-    while let Some(row) = rows.try_next().await.map_err(QueryError::from)? {
-        if chunk.len() + row.len() > CHUNK_BYTE_COUNT
+    while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
+        if chunk.len() + line.len() > CHUNK_BYTE_COUNT
             && (sender.send(std::mem::replace(
                 &mut chunk,
                 Vec::with_capacity(CHUNK_BYTE_COUNT),
@@ -51,7 +45,7 @@ pub async fn copy_book(
             is_complete = false;
             break;
         }
-        chunk.extend_from_slice(&row);
+        chunk.extend_from_slice(&line);
     }
     // If the builder has stopped, its error follows.
     _ = sender.send(chunk);
@@ -98,27 +92,24 @@ pub async fn find_loan_id(
     relation_name: &str,
     key: LoanKey,
 ) -> Result<Option<String>> {
-    let mut rows = pin!(
+    let mut lines = pin!(
         connection
             .start_copy(&format!("SELECT loan_id::text FROM {relation_name}"))
             .await?
     );
-    let mut loan_id = None;
-    while loan_id.is_none()
-        && let Some(row) = rows.try_next().await.map_err(QueryError::from)?
-    {
-        parse_rows(&row, &[false], |cells| {
-            loan_id = (LoanKey::new(cells[0]) == key).then(|| cells[0].to_owned());
-            Ok(())
-        })?;
+    while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
+        let loan_id = unescape_cell(str::from_utf8(&line)?.trim_end_matches('\n'));
+        if LoanKey::new(&loan_id) == key {
+            return Ok(Some(loan_id.into_owned()));
+        }
     }
-    Ok(loan_id)
+    Ok(None)
 }
 
 fn build_book(
     chunks: mpsc::Receiver<Vec<u8>>,
     rules: BookRules,
-    is_integer: &[bool],
+    cell_count: usize,
 ) -> Result<(Result<Book, BookError>, UnusableTotals)> {
     let (builder, chunks) = (BookBuilder::new(rules), Mutex::new(Some(chunks)));
     let unusable_totals = Mutex::new(UnusableTotals::default());
@@ -126,7 +117,7 @@ fn build_book(
     let parse_chunks = || {
         let mut writer = builder.create_writer();
         while let Some(chunk) = receive_chunk() {
-            parse_rows(&chunk, is_integer, |cells| {
+            parse_lines(&chunk, cell_count, |cells| {
                 let amount_cells = [cells[1], cells[2], cells[3]];
                 let row = build_row(cells);
                 for index in (0..row.amounts.len()).filter(|&index| row.amounts[index].is_none()) {
@@ -155,5 +146,76 @@ pub fn build_row<'a>(cells: &'a mut Vec<&str>) -> LoanRow<'a> {
         loan_id: cells[0],
         amounts: std::array::from_fn(|index| parse_cents(cells[1 + index])),
         holders: &cells[HOLDER_OFFSET..],
+    }
+}
+
+/// Calls `add_row` with the cells of each line of `COPY`'s text format.
+fn parse_lines(
+    chunk: &[u8],
+    cell_count: usize,
+    mut add_row: impl FnMut(&mut Vec<&str>) -> Result<()>,
+) -> Result<()> {
+    let text = str::from_utf8(chunk).context("the server sent invalid UTF-8")?;
+    let (mut cells, mut start, mut has_escape) = (Vec::with_capacity(cell_count), 0, false);
+    for index in memchr::memchr3_iter(b'\t', b'\n', b'\\', chunk) {
+        if chunk[index] == b'\\' {
+            has_escape = true;
+            continue;
+        }
+        cells.push(&text[start..index]);
+        start = index + 1;
+        if chunk[index] == b'\n' {
+            ensure!(
+                cells.len() == cell_count,
+                "a row has {} cells, expected {cell_count}",
+                cells.len()
+            );
+            if std::mem::take(&mut has_escape) {
+                let unescaped = Vec::from_iter(cells.iter().map(|cell| unescape_cell(cell)));
+                add_row(&mut Vec::from_iter(unescaped.iter().map(|cell| &**cell)))?;
+            } else {
+                add_row(&mut cells)?;
+            }
+            cells.clear();
+        }
+    }
+    Ok(())
+}
+
+fn unescape_cell(cell: &str) -> Cow<'_, str> {
+    if cell == r"\N" {
+        return "".into();
+    } else if !cell.contains('\\') {
+        return cell.into();
+    }
+    let mut characters = cell.chars();
+    let read_character = || match characters.next()? {
+        '\\' => characters.next().map(|character| match character {
+            'b' => '\x08',
+            'f' => '\x0c',
+            'n' => '\n',
+            'r' => '\r',
+            't' => '\t',
+            'v' => '\x0b',
+            other => other,
+        }),
+        other => Some(other),
+    };
+    std::iter::from_fn(read_character).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escaped_delimiters_stay_inside_their_cell() {
+        let mut rows = Vec::new();
+        let add_row = |cells: &mut Vec<&str>| {
+            rows.push(cells.join("|"));
+            Ok(())
+        };
+        parse_lines(b"a\\tb\\\\\t\\N\n\\\\N\tc\\n\nd\t\n", 2, add_row).unwrap();
+        assert_eq!(rows, ["a\tb\\|", "\\N|c\n", "d|"]);
     }
 }
