@@ -61,7 +61,15 @@ A negative balance fails its borrower unless `allow_credit_balances` is set, sin
 | 18.6 | direct | 103,484 | 0 | 297 | 84 |
 | 18.6 | PgBouncer | 112,939 | 0 | 289 | 96 |
 
-Through a whole cluster, on 18.6 behind PgBouncer, at least 5,000 verdicts that each followed a commit were right (`BULWARK_POSTGRESQL_VERDICT_COUNT=5000`).
+Through a whole cluster, `test_reloads_a_crash_and_a_failover_behind_pgbouncer` ran with `BULWARK_POSTGRESQL_VERDICT_COUNT=25000`, and for direct connections `BULWARK_POSTGRESQL_IS_DIRECT=1`, on two cores of a busy host.
+Each of 32 writers commits the loans of four borrowers, or their deletion, and then checks each. Each run had 11 rounds of an update of all rows, reloads by `DELETE` and by `TRUNCATE`, a replaced partition and a crash, and then
+one failover. The table has a few hundred rows at most. A refused check was repeated, and its first verdict had to be right.
+
+| Server | Connection | Verdicts | Wrong | Refused |
+|---|---|---|---|---|
+| 18.6 | direct | 25,576 | 0 | 771 |
+| 15.18 | PgBouncer | 25,576 | 0 | 1,036 |
+| 18.6 | PgBouncer | 25,584 | 0 | 1,389 |
 
 Ten faults were planted, nine of them together, and nine were caught: accepting a read that began before the check; ignoring transactions in progress, the pruning horizon, `stats_reset`, a trigger's `xmin`,
 a standby's replay time or a former table name; a read under `REPEATABLE READ`; and index scans in a snapshot. Removing a snapshot's `LOCK` was not caught, presumably since the comparison of file nodes after the copy also covers it.
@@ -81,3 +89,28 @@ The benchmark ran on a host with a load average of 35 to 190 on 32 cores, so its
 - A first figure of 0.65 database cores was probably an error of measurement: the snapshot's backend ended within the interval, and its time was counted. A read takes 1.1 ms.
 - An update of all 20 million loans took 188 s with the trigger. It was not measured without. The bank was then missing for 15.0 s with integer IDs on 15, and for 23 s with text IDs on 18, against a target of 15 s.
 - At first only a statement on a reused connection was repeated. On two cores, `connections::closed_or_stalled_connection_fails_no_lookup` then failed with SQLSTATE 57P01, so a new connection now gets a second attempt too.
+
+## On hosts without other work
+
+`book_lookups postgresql --bulk-update`, four runs at a time on eight cores each of a 32-core AMD EPYC virtual machine. Each pair of figures is for versions 15 and 18. The second host lost a share of its CPU time to other tenants,
+which grew during the runs: its cores waited 625 s in the first round and 1,207 s in the second, against 30 s on the first host.
+
+| Host and round | Format | Load | p99 | p99 with a snapshot | Missing after the update |
+|---|---|---|---|---|---|
+| First | Text | 17.1, 16.2 s | 10.1, 9.9 ms | 12.5, 13.2 ms | 14.6, 16.5 s |
+| First | Text | 15.7, 18.0 s | 9.9, 9.7 ms | 11.8, 12.1 ms | 15.2, 15.6 s |
+| Second, 1 | Text | 12.4, 11.6 s | 10.1, 10.3 ms | 26, 29 ms | Timed out, 34.8 s |
+| Second, 1 | Binary | 11.2, 10.0 s | 10.3, 10.3 ms | 22, 31 ms | Timed out, 35.3 s |
+| Second, 2 | Text | 33.5, 30.7 s | 84, 48 ms | 59 ms, timed out | |
+| Second, 2 | Binary | 38.3, 35.5 s | 47, 35 ms | Timed out | |
+
+So the former misses of p99 were the host's. The load is the gap: on the first host `COPY` ran for 10 to 14 s, and the control record's sum follows it. "Timed out" means that the limit on the whole run had passed.
+The options below were measured as the CPU time of a version 15 server for 2 million rows, three or more times each, alternately.
+
+| Option | The limiting backend | All backends | Result |
+|---|---|---|---|
+| Text format | 0.89 to 1.26 s | The same | Kept |
+| Binary format | 1.11 to 1.29 s | The same | Built as "Copy a PostgreSQL relation in the binary format", and removed in the next commit. One first run had shown 0.70 s, which was noise. In the table above, whichever format had the upper 16 cores won. |
+| Four parallel workers format each row as one cell | 0.57 to 0.71 s | 2.3 to 2.7 s | Not built: it doubles the server's work, and overrides its limit on workers. |
+| Two connections with one exported snapshot, split by a hash | 0.82 to 0.84 s | Twice that | Not built: each evaluates the whole view, and takes a slot of the pooler that a sibling's checks need. |
+| Four such connections | 0.54 to 0.63 s | Four times that | The same |
