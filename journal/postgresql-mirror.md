@@ -70,6 +70,7 @@ one failover. The table has a few hundred rows at most. A refused check was repe
 | 18.6 | direct | 25,576 | 0 | 771 |
 | 15.18 | PgBouncer | 25,576 | 0 | 1,036 |
 | 18.6 | PgBouncer | 25,584 | 0 | 1,389 |
+| 15.18 | direct | 25,640 | 0 | 903 |
 
 Ten faults were planted, nine of them together, and nine were caught: accepting a read that began before the check; ignoring transactions in progress, the pruning horizon, `stats_reset`, a trigger's `xmin`,
 a standby's replay time or a former table name; a read under `REPEATABLE READ`; and index scans in a snapshot. Removing a snapshot's `LOCK` was not caught, presumably since the comparison of file nodes after the copy also covers it.
@@ -114,3 +115,6 @@ The options below were measured as the CPU time of a version 15 server for 2 mil
 | Four parallel workers format each row as one cell | 0.57 to 0.71 s | 2.3 to 2.7 s | Not built: it doubles the server's work, and overrides its limit on workers. |
 | Two connections with one exported snapshot, split by a hash | 0.82 to 0.84 s | Twice that | Not built: each evaluates the whole view, and takes a slot of the pooler that a sibling's checks need. |
 | Four such connections | 0.54 to 0.63 s | Four times that | The same |
+
+A profile of the backend has 14% in waking its reader, once for each 8 kB. With a minimal client that sleeps for 250 µs whenever its socket is empty, the backend's median in six alternating runs fell from 1.19 to 1.04 s.
+For the agent that is one line, `on_thread_park` in the snapshot's runtime. It has not been timed end to end.

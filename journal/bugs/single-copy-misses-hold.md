@@ -57,3 +57,13 @@ Only shard 0 differs. With three shards, the copy is in a third. With a sibling 
 2. It took a hold, and its disk was then restored too.
 
 The same pair exists if the agent with the hold loses its disk, and a sibling whose fence the recovery has removed keeps its own. Both need the loss of an agent's disk and of all of a shard's, where a hold is promised to outlast one.
+
+## Claims that count too long
+
+The same tester saw three cases on real processes. Each can only decline, and none is fixed.
+
+| Seen | Cause |
+|---|---|
+| After three recoveries at about five applications a second, 16 claims without a job stayed `pending`. Their requests had got 503 at the start of an outage. | The lost history may have admitted and approved them, so the outcome is unknown. |
+| In two of two runs, a claim with `timeout_ms` 250 stayed `pending` after a 429 from a shard that had just been recovered. | By reading only: its deadline passes under another recovery ID, so an agent marks it `Unknown`, which outranks the later `Withdrawn`. A refusal needs a state above `Unknown`, while the proof by deadline keeps its rank. |
+| Once, an agent with an empty file listed 11 declined claims while a shard was being removed. | It contributes after one attempt to read the jobs. Waiting for all of them would take the bank out during a shard's outage. |
