@@ -105,3 +105,5 @@ After the fixes of both files in `bugs/` above, `benchmarks/races.py` ran three 
 | `--banks 10 --race-rate 14 --seed 1` | 105 | 5,211 | 5,070 | 10 | 96% |
 | `--banks 60 --agents-per-bank 1 --race-rate 5 --seed 2` | 98 | 1,873 | 1,848 | 60 | 93% |
 | `--banks 10 --race-rate 14 --seed 3` | 97 | 5,105 | 5,063 | 10 | 98% |
+
+A build with d9551374 ran `--banks 10 --race-rate 14 --seconds 200 --seed 4`: 2,860 further races and 68 faults, without a violation.

@@ -67,7 +67,8 @@ The file has a million borrowers, and each run stops after 2,851 to 6,527 of the
 | With longer intervals between batches | 409, 298, 200 | 54, 39, 26% | 1.26, 1.25, 1.16 |
 
 **The live checks meet their targets, and the review misses its 80%.** A million borrowers would take 41 to 47 minutes. One host is the model's shared resource, for which it predicts 54% at 1.36 times. Where triples limit the capacity,
-as on separate machines, it predicts 95 to 99%, which no run has tested. The runs did not record the stock, so the reserve of a pool that loopback cuts to a third may also have limited them.
+as on separate machines, it predicts 95 to 99%, which no run has tested. The reserve of a pool that loopback cuts to a third may also have limited them. Those runs did not record the stock,
+but in one run of four groups on four cores of a busy host it stayed at 74 to 81% of the full stock, where the gate closes at 75%. That run had 49% of the spare capacity, and 2.08 times the live p99.
 
 The model loses that capacity to the cost of each batch, so these intervals were tried while background rows wait. Each cell has the share and the p99 ratio, at 20 ms with 70 and 350 live checks/s.
 
