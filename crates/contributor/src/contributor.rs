@@ -35,9 +35,6 @@ pub struct SiblingSignals {
     pub register_needed: watch::Sender<()>,
     /// A sibling or a shard has answered or failed, which can decide a waiting request.
     pub state_changed: watch::Sender<()>,
-    /// [`bulwark_journal::Journal::find_first_awaited_sequence`] after the last exchange. It only saves
-    /// calls to the journal's thread, so an outdated value can delay a contribution, and never releases one.
-    pub first_awaited_sequence: Arc<Mutex<Option<u64>>>,
 }
 
 /// A cache of keys, with the root secret from which they derive.

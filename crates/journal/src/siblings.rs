@@ -53,13 +53,6 @@ pub struct Ticket {
     pub(crate) payment: Payment,
 }
 
-impl Ticket {
-    /// Returns the charge's position among those of its agent.
-    pub fn get_sequence(&self) -> u64 {
-        self.sequence
-    }
-}
-
 /// The decision on a [`Ticket`]. A later wait needs more of the shards than an earlier one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Release {
@@ -256,15 +249,6 @@ impl Siblings {
             self.requested_keys = KeyFilter::default();
         }
         was_responsive != is_responsive
-    }
-
-    /// Returns the sequence number from which each charge needs a further exchange, if all siblings are responsive.
-    pub fn find_first_awaited_sequence(&self) -> Option<u64> {
-        let get_sequence = |link: &Link| {
-            (link.is_responsive && link.requested_mode == Attached)
-                .then(|| link.confirmed_sequence.map_or(0, |sequence| sequence + 1))
-        };
-        self.links.values().map(get_sequence).min()?
     }
 
     pub fn has_exchanged_with_all(&self) -> bool {

@@ -54,17 +54,13 @@ async fn exchange_until_complete(agent: &Agent, sibling: AgentId) -> Option<()> 
 }
 
 async fn set_responsive(agent: &Agent, sibling: AgentId, is_responsive: bool) {
-    let signals = &agent.contributor.core.signals;
-    let first_awaited_sequence = signals.first_awaited_sequence.clone();
     let update = agent.contributor.journal.run_without_sync(move |journal| {
         let has_changed = journal.set_responsive(sibling.index, is_responsive);
-        *first_awaited_sequence.lock() = journal.find_first_awaited_sequence();
         Ok(has_changed || (is_responsive && !journal.is_attached()))
     });
-    match update.await {
-        Ok(true) => signals.register_needed.send_replace(()),
-        Ok(false) => {}
-        Err(JournalUnavailable) => *signals.first_awaited_sequence.lock() = None,
+    let signals = &agent.contributor.core.signals;
+    if let Ok(true) = update.await {
+        signals.register_needed.send_replace(());
     }
     signals.state_changed.send_replace(());
 }

@@ -233,25 +233,11 @@ impl<H: Host> Charging<'_, H> {
         }
     }
 
-    /// Returns whether a row cannot be released before the next exchange.
-    fn awaits_exchange(&self) -> bool {
-        let Some(first_sequence) = *self.contributor.signals.first_awaited_sequence.lock() else {
-            return false;
-        };
-        self.rows.iter().any(|row| match &row.stage {
-            Stage::Unreleased(tickets, _) => {
-                (tickets.iter()).any(|ticket| ticket.get_sequence() >= first_sequence)
-            }
-            _ => false,
-        })
-    }
-
     async fn release_rows(&mut self) -> Result<(), JournalUnavailable> {
         let (signals, deadline) = (&self.contributor.signals, Instant::now() + RELEASE_TIMEOUT);
         let mut changes = signals.state_changed.subscribe();
         let mut has_asked_ledger = false;
         while has_stage(&self.rows, |stage| matches!(stage, Stage::Unreleased(..))) {
-            while self.awaits_exchange() && timeout_at(deadline, changes.changed()).await.is_ok() {}
             let (is_timed_out, must_defer) =
                 (Instant::now() >= deadline, self.deferral.is_cancelled());
             let release_row = move |row: &mut PendingRow, journal: &mut Journal<H::Storage>| {

@@ -49,8 +49,6 @@ impl TestBank {
                         journal.finish_exchange(pending, response.unwrap()).unwrap();
                     }
                     journal.set_responsive(other_index, self.are_agents_connected);
-                    *agent.contributor.signals.first_awaited_sequence.lock() =
-                        journal.find_first_awaited_sequence();
                     if self.is_shard_running {
                         if let Some(write) = journal.plan_register_write(SHARD, false) {
                             self.register.apply_write(index, write);

@@ -245,12 +245,6 @@ impl<S: Table> Journal<S> {
         self.siblings.set_responsive(sibling_index, is_responsive)
     }
 
-    /// Returns the sequence number from which [`Self::decide_release`] grants no ticket before the next
-    /// [`Self::set_responsive`] or exchange. Returns `None` unless every sibling is responsive.
-    pub fn find_first_awaited_sequence(&self) -> Option<u64> {
-        self.siblings.find_first_awaited_sequence()
-    }
-
     /// Returns whether this agent and each sibling could use the whole budget if the other stopped.
     pub fn is_attached(&self) -> bool {
         self.siblings.is_attached()
