@@ -104,6 +104,8 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Several agents per bank: identity, failover and the query budget](several-agents.md)
 - [The size of the audit log](audit-log-size.md), since replaced by [agent-journal](agent-journal.md)
 - [The agent's speed as a submitter](submitter-speed.md)
+- [The CPU time outside the workers](cost-outside-the-workers.md)
+- [A shard with a long history](full-shard.md)
 - [Threads for the API](agent-api-threads.md)
 - [An agent's cost with many shards](batches-of-many-shards.md)
 - [Which root secret an earlier release's job belongs to](root-secret-evidence.md)

@@ -8,6 +8,9 @@ With 300 ms for an fsync that is 1.5 s, twice the age at which a read counts as 
 **Fix.** Point reads use the set of tables that the last write has published, and take no lock of the library. The trees are written only by ingestion, so those tables have every row. A replaced table stays on disk until the next write.
 `lookup_does_not_wait_for_a_change_of_the_manifests` holds the locks during a lookup. A search by reference still takes the lock.
 
+**Measured** with `bulwark bench --consortium-wide --groups 3 --banks 10 --rate 30 --duration 50`, and 300 ms for each fsync of all replicas from second 8 on, side by side, once.
+At 14a5e2de, 57% of the checks were on time: all until the snapshot at second 29, and three from second 30 on. With the fix, all 1,440 were, with a p99 of 2.1 s.
+
 | Option | Why not |
 |---|---|
 | A longer limit for reads | The submissions would still stop |

@@ -1,0 +1,27 @@
+# A shard with a long history
+
+**Target:** with 25 million retained jobs, capacity and p99 are within 10% of an empty shard's, a replica restarts in under 10 s, and one is rebuilt without a missed deadline.
+
+`shard_benchmark` with the ledger of 02b9f7d0, profile `simulation`, on an idle 32-core VM. The page cache had the whole store.
+
+| At `--rate 3000` | Empty | 4 million jobs |
+|---|---|---|
+| p50, in nine phases of 3 s | 22 to 25 ms | 22 to 24 ms |
+| p99 | 35 to 50 ms | 34 to 37 ms |
+| CPU-ms for a check | 0.68 to 0.78 | 0.66 to 0.78 |
+| A follower is ready after SIGKILL, one run | | 0.2 s |
+| It is rebuilt from an empty directory, one run | | 57 s. Every check was on time: p99 84 ms, at most 193 ms. |
+
+At that rate, 25 million jobs would be rebuilt in six minutes or more. Their prefill takes 8.6 GiB, and had not ended within the run's limit of 370 s. [18 million](statements.md) were measured earlier, on a busy host.
+
+**The benchmark's hang.** A bank or a group that failed only printed its error, and its jobs then waited for ever. That error now ends the run.
+
+## Open: 424 from a saturated leader
+
+With `--concurrency 4096` and no rate, the shard carries 8,900 to 9,500 checks/s. Five of six such runs, with or without a history, ended because a check got 424: 14 to 60 banks "did not answer in time".
+The benchmark's banks answer at once, so the delay is in the leader or in the generator's one process. Overload should give 429. The cause is not known.
+
+## Open: a cold shard with slow disks
+
+If every replica's fsync takes 300 ms from the start of the load, the scheduler admits about one check a second, whose 202 then takes 1.8 s. At 100 checks/s for 70 s, 0.2% were on time in each of four runs.
+The same fault after 8 s of load at 30 checks/s [costs none](bugs/lookups-wait-for-manifest.md).
