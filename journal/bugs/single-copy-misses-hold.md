@@ -60,10 +60,10 @@ The same pair exists if the agent with the hold loses its disk, and a sibling wh
 
 ## Claims that count too long
 
-The same tester saw three cases on real processes. Each can only decline, and none is fixed.
+The same tester saw three cases on real processes. Each can only decline. The second is fixed. In the other two no running process knows the outcome, and an unknown outcome must keep its claim.
 
 | Seen | Cause |
 |---|---|
 | After three recoveries at about five applications a second, 16 claims without a job stayed `pending`. Their requests had got 503 at the start of an outage. | The lost history may have admitted and approved them, so the outcome is unknown. |
-| In two of two runs, a claim with `timeout_ms` 250 stayed `pending` after a 429 from a shard that had just been recovered. | By reading only: its deadline passes under another recovery ID, so an agent marks it `Unknown`, which outranks the later `Withdrawn`. A refusal needs a state above `Unknown`, while the proof by deadline keeps its rank. |
+| In two of two runs, a claim with `timeout_ms` 250 stayed `pending` after a 429 from a shard that had just been recovered. | Its deadline passes under another recovery ID, so an agent marks it `Unknown`, which outranks the later `Withdrawn`. Raising `Withdrawn` would let the proof of a rolled-back shard release an admitted claim, and the recovered shard would still return the claim after a restart. So such a refusal now counts as a decline, which outranks `Unknown` and is kept until the expiry. `refusal_ends_a_claim_that_a_recovery_has_overtaken` fails without that. |
 | Once, an agent with an empty file listed 11 declined claims while a shard was being removed. | It contributes after one attempt to read the jobs. Waiting for all of them would take the bank out during a shard's outage. |

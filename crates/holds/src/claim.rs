@@ -46,7 +46,7 @@ pub(crate) enum ClaimState {
     /// The ledger no longer has its job's outcome.
     Unknown,
     Approved,
-    /// Its job has ended without an approval.
+    /// Its job has ended without an approval, or its submission was refused after a recovery.
     Declined,
     Deleted,
     Funded(Funding),

@@ -23,7 +23,15 @@ impl HoldKeeper {
         let Some(claim) = self.state.lock().store.get_claim(id).cloned() else {
             return;
         };
-        let claims = [claim.with_state(ClaimState::Withdrawn)];
+        // After a recovery, the shard stores the claim until it expires, and an agent can take its outcome for
+        // unknown. Only a decline replaces both.
+        let recovery_id = self.state.lock().membership.get_recovery_id(claim.shard);
+        let is_overtaken = claim.state > ClaimState::Withdrawn
+            || recovery_id.is_some_and(|id| id != claim.recovery_id);
+        let claims = [claim.with_state(match is_overtaken {
+            true => ClaimState::Declined,
+            false => ClaimState::Withdrawn,
+        })];
         self.merge_claims(&claims);
         // No shard shows the refusal before the deadline, so it must outlast a restart.
         let is_replicated = self.replicate_claims(host, &claims).await.is_ok();

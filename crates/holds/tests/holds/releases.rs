@@ -184,3 +184,25 @@ fn sibling_that_misses_a_refusal_does_not_count_its_claim() {
         assert!(world.get_time() < submission.deadline);
     })
 }
+
+#[test]
+fn refusal_ends_a_claim_that_a_recovery_has_overtaken() {
+    for refusal_delay_ms in [1500, 10_000] {
+        run_world(0, 2, 1, async |world| {
+            let (first, backup) = (world.get_process(0), world.shards.borrow()[0].clone());
+            let refused = first.place_claim(build_request("h-1", 700)).await.unwrap();
+            world.recover_shard(0, &backup);
+            sleep_ms(refusal_delay_ms).await;
+            assert_eq!(first.count_cents(0).await, Some(700));
+            (first.keeper.release_refused_claim(&first, refused.claim_id)).await;
+            for _ in 0..2 {
+                for index in 0..2 {
+                    assert_eq!(world.get_process(index).count_cents(0).await, Some(0));
+                }
+                sleep_ms(600_000).await;
+                (0..2).for_each(|index| world.restart_agent(index));
+                sleep_ms(5000).await;
+            }
+        })
+    }
+}
