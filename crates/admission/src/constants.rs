@@ -113,10 +113,6 @@ pub const BACKGROUND_HISTORY_MS: u64 = 3000;
 /// They pause at this interval, and it is then measured for this long.
 pub const BACKGROUND_PAUSE_INTERVAL_MS: u64 = 60_000;
 pub const BACKGROUND_PAUSE_MS: f64 = 300.0;
-/// While they wait, batches are apart by this multiple of the collections' queue, since each costs every bank.
-pub const BACKGROUND_INTERVAL_FACTOR: f64 = 2.0;
-/// That interval is at most this fraction of the base delay.
-pub const MAX_BACKGROUND_INTERVAL_FRACTION: f64 = 0.15;
 /// They may fill a batch to this size, even if that is above one group's share of their window.
 pub const MIN_BACKGROUND_BATCH_ROW_COUNT: usize = 3;
 /// The fraction of a group's full stock that they may use.

@@ -10,11 +10,11 @@ use bulwark_types::{ids::GroupId, time::Timestamp};
 use crate::{
     background::{BackgroundQueue, ForegroundDelay},
     constants::{
-        BACKGROUND_INTERVAL_FACTOR, BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT,
-        INTERVAL_FRACTION, INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BACKGROUND_INTERVAL_FRACTION,
-        MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS, MAX_TARGET_MS, MEMORY_MS,
-        MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_COMMIT_QUEUE_MS, MIN_QUEUE_MS, OUTAGE_MS, ROTATION_MS,
-        SMOOTHING_MS, STEADY_LOAD_FACTOR, SUPPLY_SMOOTHING_MS,
+        BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
+        INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS,
+        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_COMMIT_QUEUE_MS,
+        MIN_QUEUE_MS, OUTAGE_MS, ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR,
+        SUPPLY_SMOOTHING_MS,
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
@@ -320,8 +320,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         let spare_count = (window - load.window.block_count as f64)
             .min(load.count_spare_stock() - self.rows.count_suspended_blocks() as f64);
         // A whole window in one batch would leave the other groups idle, and end at once.
-        let share = (window / load.groups.len() as f64)
-            .max(MARGIN_FACTOR * throughput * self.compute_background_interval_ms());
+        let share = window / load.groups.len() as f64;
         let has_room = |queue: &FairQueue<K>| {
             let block_count = queue.count_blocks() as f64;
             block_count < spare_count
@@ -341,20 +340,6 @@ impl<K: Copy + Ord> Scheduler<K> {
             self.refuse_row(key, Refusal::Background);
         }
         self.request_poll(self.now.add_ms(MAX_INTERVAL_MS as u64));
-    }
-
-    /// Returns the interval between batches that background rows need while a shared resource limits them.
-    fn compute_background_interval_ms(&self) -> f64 {
-        if self.background.is_empty() {
-            return 0.0;
-        }
-        let base_ms =
-            (self.pipeline.get_base_delay_ms(self.now)).max(self.foreground_delay.get_delay_ms());
-        let queue_ms =
-            (self.collection_delay.get_delay_ms(self.now) - self.base_collection_ms).max(0.0);
-        (BACKGROUND_INTERVAL_FACTOR * queue_ms)
-            .min(MAX_BACKGROUND_INTERVAL_FRACTION * base_ms)
-            .min(MAX_INTERVAL_MS)
     }
 
     fn classify_load(&self) -> LoadState {
@@ -625,7 +610,6 @@ impl<K: Copy + Ord> Scheduler<K> {
                         .min(MAX_INTERVAL_MS * CONCURRENT_BATCH_COUNT)
                     / CONCURRENT_BATCH_COUNT,
             )
-            .max(self.compute_background_interval_ms())
             .max(
                 f64::from(load.state != LoadState::Steady) * load.queue_ms / CONCURRENT_BATCH_COUNT,
             )
