@@ -108,8 +108,14 @@ impl Fixture {
         (response.status().as_u16(), response.json().await.unwrap())
     }
 
+    /// After a slow job, a check with a short timeout gets 429 before any bank is asked.
     async fn assert_failed(&self, request: &Value, expected_reason: &str) -> Value {
-        let (status, problem) = self.fetch_problem(request).await;
+        let (mut status, mut problem) = (0, Value::Null);
+        wait_until("the check is admitted", async || {
+            (status, problem) = self.fetch_problem(request).await;
+            status != 429
+        })
+        .await;
         assert_eq!((status, &problem["reason"]), (424, &expected_reason.into()));
         problem
     }
