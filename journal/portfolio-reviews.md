@@ -78,4 +78,4 @@ The model loses that capacity to the cost of each batch, so these intervals were
 | 15% of the base delay | 29%, 1.53; 34%, 1.68 | 83%, 1.46; 75%, 1.49 | 81%, 1.54; 70%, 1.58 | 82%, 1.45; 72%, 1.44 |
 | Twice the collections' queue, up to that | 87%, 1.38; 100%, 1.27 | 82%, 1.46; 77%, 1.53 | 74%, 1.57; 64%, 1.66 | 74%, 1.48; 64%, 1.44 |
 
-A batch goes to one group, so larger ones wait longer where the workers are the limit. None of 21 other settings met both targets everywhere. The last row is the one that ran on processes, where it lost.
+A batch goes to one group, so larger ones wait longer where the workers are the limit. None of 21 other settings met both targets everywhere. The last row is the one that ran on processes, where it lost; commit 9b5e8303 has it.
