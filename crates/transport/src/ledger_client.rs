@@ -21,6 +21,7 @@ use tokio::{
 
 use crate::{
     CallError, Channel, Network, SendError,
+    link::Call,
     relay::{encode_relay_request, select_relays},
 };
 
@@ -158,6 +159,9 @@ impl LeaderTracker {
 enum AttemptError {
     #[error("no leader is known")]
     NoLeader,
+    /// The call's response can still show that it had no effect.
+    #[error("the leader changed during the request")]
+    Superseded,
     #[error("the replica lost its leadership during the request")]
     LeadershipLost,
     #[error("its leader does not accept this process's cluster record")]
@@ -166,6 +170,14 @@ enum AttemptError {
     Call(#[from] CallError),
     #[error(transparent)]
     Decode(#[from] wire::DecodeError),
+}
+
+/// Ends `calls`, and returns whether any has another result than a redirect, or none yet.
+fn may_take_effect(mut calls: Vec<Call>) -> bool {
+    calls.iter_mut().any(|call| {
+        let response = call.cancel().map(|bytes| wire::decode(&bytes));
+        !matches!(response, Ok(Ok(LedgerResponse::NotLeader(_))))
+    })
 }
 
 impl LedgerClient {
@@ -259,16 +271,22 @@ impl LedgerClient {
         deadline: Instant,
     ) -> Result<LedgerReply, LedgerError> {
         let mut leader = self.watch_leader();
-        let mut had_unknown_outcome = false;
+        let (mut had_unknown_outcome, mut superseded_calls) = (false, Vec::new());
         loop {
             let error = match self
-                .attempt_request(build_payload(), &mut leader, deadline)
+                .attempt_request(
+                    build_payload(),
+                    &mut leader,
+                    &mut superseded_calls,
+                    deadline,
+                )
                 .await
             {
                 Ok(response) => {
                     return Ok(LedgerReply {
                         response,
-                        had_unknown_outcome,
+                        had_unknown_outcome: had_unknown_outcome
+                            || may_take_effect(superseded_calls),
                     });
                 }
                 Err(error) => error,
@@ -276,6 +294,7 @@ impl LedgerClient {
             had_unknown_outcome |= !matches!(
                 error,
                 AttemptError::NoLeader
+                    | AttemptError::Superseded
                     | AttemptError::RecordMismatch
                     | AttemptError::Call(CallError::NotSent(_))
             );
@@ -296,7 +315,7 @@ impl LedgerClient {
                 return Err(LedgerError {
                     shard: self.tracker.shard,
                     reason: error.to_string(),
-                    had_unknown_outcome,
+                    had_unknown_outcome: had_unknown_outcome || may_take_effect(superseded_calls),
                 });
             }
         }
@@ -306,6 +325,7 @@ impl LedgerClient {
         &self,
         payload: Bytes,
         leader: &mut watch::Receiver<Option<LeaderHint>>,
+        superseded_calls: &mut Vec<Call>,
         deadline: Instant,
     ) -> Result<LedgerResponse, AttemptError> {
         let replica = leader
@@ -328,6 +348,10 @@ impl LedgerClient {
             result = call.wait_until(deadline) => result,
             _ = leader.changed() => {
                 leader.mark_changed();
+                if call.is_in_flight() {
+                    superseded_calls.push(call);
+                    return Err(AttemptError::Superseded);
+                }
                 call.cancel()
             }
         }?;

@@ -337,6 +337,11 @@ impl Call {
         }
     }
 
+    /// Returns whether the request has left, and has no result yet.
+    pub(crate) fn is_in_flight(&self) -> bool {
+        (self.link.state.lock().calls.get(&self.call_id)).is_some_and(|call| call.is_sent)
+    }
+
     /// Ends the call now, with its result if that has just arrived.
     pub(crate) fn cancel(&mut self) -> CallResult {
         match self.link.state.lock().calls.remove(&self.call_id) {

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, CommittedEntry, LeaderHint, LedgerRequest, LedgerResponse,
 };
-use bulwark_transport::{LedgerClient, LedgerError, LedgerReply, Responder, testing::TestNetwork};
+use bulwark_transport::{
+    Channel, LedgerClient, LedgerError, LedgerReply, Responder, testing::TestNetwork,
+};
 use bulwark_types::{ids::ShardId, record::LogPosition, time::Timestamp, wire};
 use support::{TIMEOUT, build_network, parse_node};
 use tokio::{
@@ -157,6 +159,33 @@ async fn a_redirect_leaves_the_outcome_known() {
         .await;
     new_leader.answer_request(DONE).await;
     assert!(!request.await.unwrap().unwrap().had_unknown_outcome);
+}
+
+#[tokio::test]
+async fn a_redirect_after_the_move_to_the_next_leader_leaves_the_outcome_known() {
+    for (old_response, is_unknown) in [
+        (LedgerResponse::NotLeader(None), false),
+        (LedgerResponse::OutcomeUnknown, true),
+    ] {
+        let cluster = build_network();
+        let [mut old_leader, mut new_leader] = [0, 1].map(|index| Replica::start(&cluster, index));
+        let (network, _inbox) = cluster.start_node(parse_node("bank:bank-00"));
+        let client = LedgerClient::new(network.clone(), ShardId(0));
+        let answer_calls = async {
+            let old_call = old_leader.requests.recv().await.unwrap();
+            new_leader.leader.send_replace(NEW_LEADER);
+            let new_call = new_leader.requests.recv().await.unwrap();
+            old_call.respond(wire::encode(&old_response));
+            // The response to a later call on the same connection shows that this one has arrived.
+            let request = wire::encode(&LedgerRequest::GetVoterStatus);
+            let probe = network.call(parse_node("ledger:0:0"), Channel::Ledger, request, TIMEOUT);
+            probe.await.unwrap();
+            new_call.respond(wire::encode(&DONE));
+        };
+        let request = client.request_as_bank(BankRequest::GetAccount, TIMEOUT);
+        let (reply, ()) = tokio::join!(request, answer_calls);
+        assert_eq!(reply.unwrap().had_unknown_outcome, is_unknown);
+    }
 }
 
 #[tokio::test]
