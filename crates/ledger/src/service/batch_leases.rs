@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bulwark_consensus::ProposeError;
 use bulwark_messages::{
     batch_api::MemberMessage,
     ledger_api::{JobRecord, JobState},
@@ -25,6 +26,7 @@ pub(super) struct LeaseProposal {
     /// The rows that are in no lease, and so can be proposed again with the same inputs.
     pub refusals: Vec<(usize, RowRefusal)>,
     /// The result of each other row. It also sends the members their messages, so poll it to its end.
+    /// It fails with `NotLeader` only if the log has none of the commands.
     pub commit: BoxFuture<'static, Result<Vec<(usize, RowResult)>, RequestError>>,
 }
 
@@ -74,9 +76,11 @@ impl Ledger {
         let assigner = self.lease_assigner.clone();
         let commit = async move {
             let (mut row_results, mut is_outcome_known) = (Vec::new(), true);
+            let mut is_any_appended = false;
             for (lease, is_started, commit) in proposals {
                 let result = commit.await;
                 assigner.lock().end_proposal(&lease);
+                is_any_appended |= !matches!(result, Err(ProposeError::NotLeader(_)));
                 let Ok(CommandResult::Granted(results)) = result else {
                     is_outcome_known = false;
                     continue;
@@ -111,7 +115,11 @@ impl Ledger {
                     (row_index, record)
                 }));
             }
-            (is_outcome_known.then_some(row_results)).ok_or(RequestError::OutcomeUnknown)
+            match (is_outcome_known, is_any_appended) {
+                (true, _) => Ok(row_results),
+                (false, true) => Err(RequestError::OutcomeUnknown),
+                (false, false) => Err(RequestError::NotLeader),
+            }
         };
         Ok(LeaseProposal {
             refusals: assignment.refusals,

@@ -78,8 +78,14 @@ impl Leadership<'_> {
     }
 
     pub(super) fn handle_commit(&mut self, commit: Commit) {
-        let Ok(results) = commit.results else {
-            return (commit.keys.into_values()).for_each(|key| self.end_job(key, None));
+        let results = match commit.results {
+            Ok(results) => results,
+            Err(error) => {
+                let outcome =
+                    matches!(error, RequestError::NotLeader).then_some(CheckOutcome::NotLeader);
+                let keys = commit.keys.into_values();
+                return keys.for_each(|key| self.end_job(key, outcome.clone()));
+            }
         };
         self.sequencer
             .record_commit(self.now.get_ms_since(commit.proposed_at), self.now);
