@@ -16,6 +16,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 
 ## Batches and admission
 
+- [Recovery of the windows after a stall or beside a slow bank](admission-recovery.md)
 - [The leader's collection](batch-collection.md)
 - [An agent's answer to a batch](batch-contributions.md)
 - [A degree proof instead of the consistency round](batch-degree-proof.md)

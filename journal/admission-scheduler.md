@@ -62,10 +62,12 @@ or for most of its window or stock.
 
 ## Not solved
 
+[admission-recovery.md](admission-recovery.md) has the later changes, which ended the misses after a failover or a stall and beside a slow bank.
+
 | Case | Cause |
 |---|---|
 | Late 429s when a cold shard gets four times its capacity | The capacity shows after three rounds and a queue, about 0.75 s. More has arrived by then than can be served, and refusing sooner also refuses a cold start below the capacity. |
-| A dead or slow bank, or a long failover, at 75 ms | Those rows have about as much time left as an evaluation takes |
+| A dead bank at 75 ms | Those rows have about as much time left as an evaluation takes |
 | Late jobs after a loss of four fifths of the capacity, or at under 4 jobs/s for a group | The rows in flight are already too many, or a single row is a large part of the window |
 | The leader's link near its capacity | Its delay shows only after two passes through one queue, so the first forecast is too low |
 

@@ -22,7 +22,7 @@ These machines are slower than those on which 1ae7cd0 reached 902/s.
 2. We expected the workers' arithmetic to be the bound, as on one machine. In one sample of 5 s, a worker had 23% of its core, the tunnel's process 23%, the machine's control process 13%, a kernel thread 8%, and the hypervisor took 18%; 15% was idle.
    So on these machines, fewer bytes and packets for each triple would gain more than faster kernels.
 3. **A cold overload starts badly.** The checks on time in the first seconds were 862, 23, 218, 549, 589, 864, 1,390 and 2,736 in the worst run, with a full stock. 1ae7cd0 falls to 300 to 700.
-   The first second is slow, and the scheduler's windows then seem to shrink and grow again slowly. That cause is a guess, and no fix was measured here.
+   The first second is slow, and the scheduler's windows then seem to shrink and grow again slowly. [admission-recovery.md](admission-recovery.md) has the cause and the fix.
 4. The p50 meets its target of 240 ms. The p99 misses 350 ms: the first second has 620 to 680 ms, and the median second 271 to 335 ms. The 202's p99 is 141 ms at most, so the tail is after the admission.
 5. The CPU time outside the workers is 5.4 ms, against a target of 3.
 

@@ -54,6 +54,41 @@ pub const INITIAL_GROUP_ROW_COUNT: f64 = 3.0;
 pub const STEADY_LOAD_FACTOR: f64 = 1.35;
 /// The longest outage whose backlog is no increase of the load.
 pub const OUTAGE_MS: u64 = 2500;
+/// A new leader's load is not steady if its banks offer this multiple of the proven throughput.
+pub const TAKEOVER_LOAD_FACTOR: f64 = 1.8;
+/// If its commits have a queue too, a row needs this much time. The rows of the former leader arrive at once.
+pub const TAKEOVER_REQUIRED_MS: f64 = 1700.0;
+/// What a row needs at its lease in any case, since that leader has few samples of its commits.
+pub const TAKEOVER_LEASE_MS: f64 = 800.0;
+
+/// A longer time without a collection, a commit or a result is a stall, if [`MIN_STALL_BATCH_COUNT`] batches fit in it.
+pub const MIN_STALL_MS: u64 = 650;
+pub const MIN_STALL_BATCH_COUNT: f64 = 5.0;
+/// Results that have taken this fraction of the target delay show a saturated resource, for [`SATURATION_MS`].
+pub const SATURATION_FRACTION: f64 = 0.7;
+pub const SATURATION_MS: u64 = 1000;
+/// For how long a queue of commits counts. It drains between two cohorts.
+pub const COMMIT_QUEUE_MEMORY_MS: u64 = 2000;
+/// A slower shard never counts as recovering, since one row is a large part of its window.
+pub const MIN_RECOVERY_ROWS_PER_MS: f64 = 0.035;
+/// What the window of a recovering shard allows on top of the target, and a row keeps in reserve for that.
+pub const RECOVERY_QUEUE_MS: f64 = 150.0;
+/// The most by which such a shard's rate may grow in one round.
+pub const MAX_GROWTH_FACTOR: f64 = 3.0;
+/// The most by which its groups' shares of that rate may exceed what they have proven.
+pub const MAX_GROUP_GROWTH_FACTOR: f64 = 4.0;
+
+/// Collections that take at least the start of this range longer than usual are a slow bank's, up to its end, once
+/// the throughput is below [`LOW_THROUGHPUT_FRACTION`] of its peak.
+pub const VOTE_LATENCY_RANGE_MS: Range<f64> = 250.0..500.0;
+pub const LOW_THROUGHPUT_FRACTION: f64 = 0.6;
+/// The time constant with which that peak is forgotten.
+pub const PEAK_THROUGHPUT_MS: f64 = 60_000.0;
+/// A lower peak varies too much by chance.
+pub const MIN_VOTE_LATENCY_ROWS_PER_MS: f64 = 0.1;
+/// Collections that take this much longer, at this fraction of the peak, show a loss of capacity instead.
+pub const LOST_CAPACITY_VOTE_MS: f64 = 750.0;
+pub const LOST_CAPACITY_FRACTION: f64 = 0.5;
 
 /// What each called bank adds to the interval between batches: 8 ms for 60 banks.
 pub const INTERVAL_MS_PER_BANK: f64 = 8.0 / 60.0;
@@ -130,6 +165,8 @@ pub const SILENT_BANK_MS: u64 = 250;
 const _: () = {
     // A silent bank is detected before it has filled a window.
     assert!(SILENT_BANK_MS as f64 <= QUEUE_MS);
+    // A slow bank is silent for less time than a stall.
+    assert!(SILENT_BANK_MS < MIN_STALL_MS && VOTE_LATENCY_RANGE_MS.end < LOST_CAPACITY_VOTE_MS);
     // A backlog is observed over more than one batch.
     assert!(2.0 * MAX_INTERVAL_MS <= REVIEW_MS as f64);
     // A prediction that is a third too low causes no late refusal.

@@ -128,7 +128,10 @@ impl Forecaster {
         }
         let throughput = (backlog.throughput)
             .map_or(f64::INFINITY, |rate| rate.get_rate())
-            .max(load.lasting_throughput);
+            .max(match load.is_recovering {
+                true => load.expected_throughput,
+                false => load.lasting_throughput,
+            });
         let assumed_throughput = STEADY_LOAD_FACTOR * throughput.max(pipeline.proven_throughput);
         let is_stock_short =
             load.measure_stock_usage() > 0.5 && now >= backlog.started_at.add_ms(REVIEW_MS);

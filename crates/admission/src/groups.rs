@@ -11,7 +11,8 @@ use crate::{
         BACKGROUND_DELAY_FACTOR, BACKGROUND_QUEUE_MS, BACKGROUND_STOCK_FRACTION, BASE_DELAY_FACTOR,
         CONGESTED_BATCH_MS, CONGESTED_DELIVERY_MS, CONGESTED_QUEUE_MS, FSYNC_COUNT, GENERATION_MS,
         GENERATION_STOCK_FRACTION, INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_BASE_DELAY_MS,
-        MAX_FOREGROUND_DELAY_FACTOR, MAX_TARGET_MS, QUEUE_MS, STALL_MS,
+        MAX_FOREGROUND_DELAY_FACTOR, MAX_GROUP_GROWTH_FACTOR, MAX_GROWTH_FACTOR, MAX_TARGET_MS,
+        QUEUE_MS, RECOVERY_QUEUE_MS, STALL_MS, TAKEOVER_LEASE_MS, TAKEOVER_REQUIRED_MS,
     },
     estimates::StageRate,
     pipeline::{Pipeline, compute_target_ms},
@@ -70,8 +71,23 @@ pub struct Delays {
     pub peak_commit_ms: f64,
     /// Whether commits wait in a queue.
     pub has_commit_queue: bool,
+    /// Whether even the shortest ones do.
+    pub has_standing_commit_queue: bool,
     /// Whether even the shortest collections do. The log has its own connections, so commits can bypass that queue.
     pub has_collection_queue: bool,
+    /// Whether the leader has just taken over a shard that gets far more than it finishes.
+    pub has_inherited_overload: bool,
+}
+
+impl Delays {
+    fn limit_times(self, max_ms: f64) -> Self {
+        Self {
+            collection_ms: self.collection_ms.min(max_ms),
+            commit_ms: self.commit_ms.min(max_ms),
+            peak_commit_ms: self.peak_commit_ms.min(max_ms),
+            ..self
+        }
+    }
 }
 
 /// A limit on the rows in flight.
@@ -144,9 +160,13 @@ pub struct ShardLoad {
     pub groups: Vec<GroupLoad>,
     pub window: Window,
     pub state: LoadState,
+    /// Whether rows are refused although the stock is ample and nothing is saturated, so that only the windows limit.
+    pub is_recovering: bool,
     pub delays: Delays,
     /// The blocks per millisecond that the groups have finished in the last seconds.
     pub lasting_throughput: f64,
+    /// Those that they will finish next.
+    pub expected_throughput: f64,
     /// A batch takes no further row once it has more blocks.
     pub max_batch_block_count: f64,
     base_ms: f64,
@@ -156,12 +176,16 @@ pub struct ShardLoad {
     required_ms: f64,
 }
 
-/// Returns what the generation of `supplies` may add to the delay of a lease.
-pub fn estimate_generation_ms(supplies: &[GroupSupply]) -> f64 {
+/// Returns the mean fraction of their full stocks that `supplies` lack.
+fn measure_mean_shortfall(supplies: &[GroupSupply]) -> f64 {
     let shortfalls =
         (supplies.iter()).map(|supply| supply.measure_shortfall(supply.stock_block_count));
-    let shortfall = shortfalls.sum::<f64>() / supplies.len().max(1) as f64;
-    GENERATION_MS * (shortfall / GENERATION_STOCK_FRACTION).min(1.0)
+    shortfalls.sum::<f64>() / supplies.len().max(1) as f64
+}
+
+/// Returns what the generation of `supplies` may add to the delay of a lease.
+pub fn estimate_generation_ms(supplies: &[GroupSupply]) -> f64 {
+    GENERATION_MS * (measure_mean_shortfall(supplies) / GENERATION_STOCK_FRACTION).min(1.0)
 }
 
 /// Returns `delay_ms`, with a margin on the part that is a queue.
@@ -179,9 +203,23 @@ impl ShardLoad {
     ) -> Self {
         let base_ms = pipeline.get_base_delay_ms(now);
         let delay_ms = pipeline.measure_delay_ms(now);
+        let vote_ms = f64::from(state != LoadState::Steady) * pipeline.compute_vote_allowance_ms();
+        let is_recovering = state == LoadState::Overloaded
+            && pipeline.capacity.has_room(now)
+            && !delays.has_standing_commit_queue
+            && delay_ms < compute_target_ms(base_ms) + vote_ms
+            && measure_mean_shortfall(supplies) < 0.5;
+        // A stage that seems longer than the whole delay has had no sample since a stall.
+        let max_stage_ms =
+            match (is_recovering || pipeline.capacity.has_recent_stall(now)) && base_ms > 0.0 {
+                true => delay_ms.max(base_ms),
+                false => f64::INFINITY,
+            };
+        let delays = delays.limit_times(max_stage_ms);
         let extra_ms = match state {
             LoadState::Steady => delays.collection_ms + FSYNC_COUNT * delays.commit_ms,
             LoadState::Rising => 0.0,
+            LoadState::Overloaded if is_recovering => RECOVERY_QUEUE_MS,
             // The window need not grow.
             LoadState::Overloaded => (MARGIN_FACTOR - BASE_DELAY_FACTOR) * base_ms,
         };
@@ -202,17 +240,35 @@ impl ShardLoad {
         let is_congested = match state {
             LoadState::Steady => false,
             LoadState::Rising => delays.has_commit_queue,
-            LoadState::Overloaded => delays.has_commit_queue || delays.has_collection_queue,
+            LoadState::Overloaded => {
+                !is_recovering && (delays.has_commit_queue || delays.has_collection_queue)
+            }
         };
         if is_congested && (state == LoadState::Overloaded || delay_ms > MAX_BASE_DELAY_MS) {
             target_ms = target_ms.min(base_ms + CONGESTED_QUEUE_MS);
             delivery_ms += CONGESTED_DELIVERY_MS;
         }
+        target_ms = (target_ms + vote_ms).min(MAX_TARGET_MS + disk_ms);
+        let (mut throughput, mut growth_factor) = (pipeline.measure_throughput(now), 1.0);
+        if is_recovering {
+            throughput = throughput.max(pipeline.capacity.get_throughput(now));
+            growth_factor = (target_ms / delay_ms.max(1.0)).clamp(1.0, MAX_GROWTH_FACTOR);
+        }
+        // A new leader has no base delay yet, and its groups' service rates have decayed during the election.
+        let inherited_ms = f64::from(state == LoadState::Steady && base_ms == 0.0) * STALL_MS;
         let build_group = |&supply: &GroupSupply| {
             let mut duration_ms = supply.rate.compute_duration_ms(now);
             // No window causes such a duration. Only a new lease shows whether the stall has ended.
-            if supply.leased_row_count == 0 && duration_ms > MAX_TARGET_MS {
-                duration_ms = base_ms;
+            if supply.leased_row_count == 0 {
+                if duration_ms > MAX_TARGET_MS {
+                    duration_ms = base_ms;
+                }
+                duration_ms = duration_ms.min(max_stage_ms);
+            }
+            let mut service_rate = supply.rate.compute_service_rate(now);
+            if is_recovering && duration_ms < 0.5 * target_ms {
+                let share = throughput / supplies.len() as f64;
+                service_rate = share.clamp(service_rate, MAX_GROUP_GROWTH_FACTOR * service_rate);
             }
             let safe_ms =
                 add_margin(duration_ms, base_ms) + MARGIN_FACTOR * delays.commit_ms + delivery_ms;
@@ -225,7 +281,8 @@ impl ShardLoad {
                         true => 1.0,
                         false => INITIAL_GROUP_ROW_COUNT,
                     },
-                    max_block_count: target_ms * supply.rate.compute_service_rate(now),
+                    max_block_count: (target_ms * service_rate)
+                        .max(inherited_ms * supply.rate.compute_lasting_throughput(now)),
                 },
                 free_block_count: supply.stock_block_count,
                 safe_ms,
@@ -233,7 +290,8 @@ impl ShardLoad {
                 required_ms: match state {
                     LoadState::Overloaded => safe_ms,
                     _ => duration_ms.min(target_ms) + MARGIN_FACTOR * delays.commit_ms,
-                },
+                }
+                .max(f64::from(delays.has_inherited_overload) * TAKEOVER_LEASE_MS),
             }
         };
         let lasting_throughput = (supplies.iter())
@@ -241,7 +299,7 @@ impl ShardLoad {
             .sum();
         let mut window = Window {
             min_row_count: INITIAL_GROUP_ROW_COUNT * supplies.len() as f64,
-            max_block_count: target_ms * pipeline.measure_throughput(now),
+            max_block_count: target_ms * throughput,
             ..Window::default()
         };
         if state == LoadState::Steady {
@@ -252,21 +310,25 @@ impl ShardLoad {
         }
         (supplies.iter())
             .for_each(|supply| window.add_rows(supply.leased_row_count, supply.leased_block_count));
+        let expected_throughput = (growth_factor * throughput).max(lasting_throughput);
         Self {
             groups: supplies.iter().map(build_group).collect(),
             window,
             state,
+            is_recovering,
             delays,
             lasting_throughput,
+            expected_throughput,
             max_batch_block_count: match is_congested {
-                true => {
-                    CONGESTED_BATCH_MS * pipeline.measure_throughput(now).max(lasting_throughput)
-                }
+                true => CONGESTED_BATCH_MS * expected_throughput,
                 false => f64::INFINITY,
             },
             base_ms,
             queue_ms: (pipeline.get_recent_delay_ms(now) - base_ms).max(0.0),
-            required_ms: add_margin(delay_ms, base_ms) + delays.commit_ms + delivery_ms,
+            required_ms: (add_margin(delay_ms, base_ms) + delays.commit_ms + delivery_ms).max(
+                f64::from(delays.has_inherited_overload && delays.has_commit_queue)
+                    * TAKEOVER_REQUIRED_MS,
+            ),
         }
     }
 
@@ -329,11 +391,13 @@ impl ShardLoad {
     /// Returns the time that a row needs between the start of its collection for a group and its cut-off.
     pub fn compute_required_ms(&self, group_index: usize) -> f64 {
         // Only a result corrects an outdated delay, so an idle shard takes a row that may have a chance.
-        if self.window.row_count == 0 {
+        if self.window.row_count == 0 && !self.is_recovering {
             return self.base_ms;
         }
         // A longer collection is that of suspended rows, whose bank may since be known to be down.
-        let outside_ms = self.delays.collection_ms.min(QUEUE_MS) + self.delays.commit_ms;
+        let outside_ms = self.delays.collection_ms.min(QUEUE_MS)
+            + self.delays.commit_ms
+            + f64::from(self.is_recovering) * RECOVERY_QUEUE_MS;
         (self.required_ms).max(self.groups[group_index].safe_ms + outside_ms)
     }
 }

@@ -3,6 +3,8 @@
 //! `docs/internals/admission.md` describes the rules, and `journal/admission-scheduler.md` what each one gains.
 
 mod background;
+mod capacity;
+mod commits;
 mod constants;
 mod estimates;
 mod forecast;
@@ -11,6 +13,7 @@ mod pipeline;
 mod queue;
 mod rows;
 mod scheduler;
+mod vote_latency;
 
 pub use constants::{RETRY_AFTER_MS, SILENT_BANK_MS};
 pub use estimates::StageRate;

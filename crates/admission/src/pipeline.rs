@@ -8,11 +8,14 @@ use std::{collections::VecDeque, mem};
 use bulwark_types::time::Timestamp;
 
 use crate::{
+    capacity::{Capacity, Sample},
     constants::{
-        BASE_DELAY_FACTOR, GENERATION_QUEUE_FRACTION, MAX_BASE_DELAY_MS, MAX_TARGET_MS, MEMORY_MS,
-        MIN_QUEUE_MS, PROOF_MS, QUEUE_DELAY_FACTOR, QUEUE_MS, ROUND_TRIP_COUNT, SMOOTHING_MS,
+        BASE_DELAY_FACTOR, GENERATION_QUEUE_FRACTION, MARGIN_FACTOR, MAX_BASE_DELAY_MS,
+        MAX_TARGET_MS, MEMORY_MS, MIN_QUEUE_MS, PROOF_MS, QUEUE_DELAY_FACTOR, QUEUE_MS,
+        ROUND_TRIP_COUNT, SATURATION_FRACTION, SMOOTHING_MS,
     },
     estimates::{RecentMinimum, compute_decay},
+    vote_latency::VoteLatency,
 };
 
 /// The count of finished blocks at some time.
@@ -52,6 +55,8 @@ pub struct Pipeline {
     pub proven_throughput: f64,
     /// What the groups' generation may add to the delay.
     pub generation_ms: f64,
+    pub capacity: Capacity,
+    pub vote_latency: VoteLatency,
     updated_at: Timestamp,
     last_delay_ms: u64,
     recent_delay: RecentMinimum,
@@ -74,6 +79,10 @@ impl Pipeline {
             + results.block_count as f64;
         self.proven_throughput = (self.proven_throughput * compute_decay(elapsed_ms, PROOF_MS))
             .max(self.recent_block_count / SMOOTHING_MS);
+        let interval_ms = now.get_ms_since(self.progress.time);
+        if self.entries.is_empty() {
+            self.capacity.record_idle_time(now);
+        }
         if results.block_count > 0 || self.entries.is_empty() {
             self.progress.time = now;
         }
@@ -87,6 +96,19 @@ impl Pipeline {
             self.sample_start = Some(progress);
             if let Some(lease_ms) = results.lease_ms {
                 self.record_delay(now.get_ms_since(started_at).max(lease_ms), now);
+                let saturated_ms = SATURATION_FRACTION
+                    * compute_target_ms(self.get_base_delay_ms(now))
+                    + self.vote_latency.get_latency_ms();
+                let sample = Sample {
+                    started_at,
+                    interval_ms,
+                    block_count: results.block_count,
+                    pending_block_count: previous_count,
+                    throughput: self.measure_throughput(now),
+                    smoothed_throughput: self.get_smoothed_throughput(),
+                    has_queue: self.last_delay_ms as f64 > saturated_ms,
+                };
+                self.capacity.record_results(&sample, now);
             }
         }
         if block_count + ended_count > previous_count {
@@ -112,7 +134,8 @@ impl Pipeline {
         start
     }
 
-    pub fn record_collection(&mut self, duration_ms: u64) {
+    pub fn record_collection(&mut self, duration_ms: u64, now: Timestamp) {
+        self.capacity.record_progress(now);
         let min_ms = self.min_collection_ms.get_or_insert(duration_ms);
         *min_ms = duration_ms.min(*min_ms);
     }
@@ -124,8 +147,9 @@ impl Pipeline {
         self.last_delay_ms = delay_ms;
         self.recent_delay.add_sample(delay_ms, now);
         let delay_ms = delay_ms as f64;
+        let allowance_ms = self.generation_ms + self.compute_vote_allowance_ms();
         self.base_delay = Some(match self.get_base_delay(now) {
-            Some((base_ms, _)) if delay_ms <= compute_target_ms(base_ms) + self.generation_ms => {
+            Some((base_ms, _)) if delay_ms <= compute_target_ms(base_ms) + allowance_ms => {
                 (base_ms.min(delay_ms), now)
             }
             Some(base_delay) => base_delay,
@@ -152,6 +176,11 @@ impl Pipeline {
         self.get_base_delay(now).map_or(0.0, |(base_ms, _)| base_ms)
     }
 
+    /// Returns what a window allows for a slow bank.
+    pub fn compute_vote_allowance_ms(&self) -> f64 {
+        MARGIN_FACTOR * self.vote_latency.get_latency_ms()
+    }
+
     /// Returns the lowest of the latest delays.
     pub fn get_recent_delay_ms(&self, now: Timestamp) -> f64 {
         self.recent_delay.get_delay_ms(now)
@@ -159,8 +188,12 @@ impl Pipeline {
 
     /// Returns the time that the rows in flight take.
     pub fn measure_delay_ms(&self, now: Timestamp) -> f64 {
+        let last_delay_ms = match self.capacity.is_after_stall() {
+            true => self.get_base_delay_ms(now),
+            false => self.last_delay_ms as f64,
+        };
         match self.entries.front() {
-            Some(entry) => now.get_ms_since(entry.started_at).max(self.last_delay_ms) as f64,
+            Some(entry) => last_delay_ms.max(now.get_ms_since(entry.started_at) as f64),
             None => self.get_base_delay_ms(now),
         }
     }

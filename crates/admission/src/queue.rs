@@ -41,6 +41,8 @@ pub enum RowClass {
 pub struct RowDemand {
     /// The submitter.
     pub bank: BankId,
+    /// When the submitter's agent has received the check.
+    pub received_at: Timestamp,
     /// The last ledger time for its result.
     pub cutoff: Timestamp,
     /// Its cost for a group.
@@ -167,6 +169,8 @@ impl Ranking {
 pub struct FairQueue<K> {
     flows: BTreeMap<FlowId, Flow<K>>,
     ranking: Ranking,
+    /// The recently queued blocks, with exponential decay since their `received_at`.
+    offered_block_count: f64,
 }
 
 impl<K> Default for FairQueue<K> {
@@ -174,6 +178,7 @@ impl<K> Default for FairQueue<K> {
         Self {
             flows: BTreeMap::new(),
             ranking: Ranking::default(),
+            offered_block_count: 0.0,
         }
     }
 }
@@ -188,6 +193,7 @@ impl<K: Copy + Ord> FairQueue<K> {
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.ranking.now, now));
         let [decay, slow_decay, lasting_decay] = [SMOOTHING_MS, REFUSAL_SMOOTHING_MS, MEMORY_MS]
             .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
+        self.offered_block_count *= decay;
         self.flows.retain(|_, flow| {
             (flow.usage, flow.arrivals) = (decay * flow.usage, decay * flow.arrivals);
             flow.lasting_usage += (1.0 - lasting_decay) * (flow.usage - flow.lasting_usage);
@@ -238,6 +244,9 @@ impl<K: Copy + Ord> FairQueue<K> {
         flow.rows.insert(index, row);
         flow.queued_block_count += row.demand.block_count;
         flow.arrivals += row.demand.block_count as f64;
+        let age_ms = row.queued_at.get_ms_since(row.demand.received_at);
+        self.offered_block_count +=
+            row.demand.block_count as f64 * compute_decay(age_ms, SMOOTHING_MS);
     }
 
     pub fn remove_row(&mut self, key: K, demand: &RowDemand) {
@@ -262,6 +271,11 @@ impl<K: Copy + Ord> FairQueue<K> {
     /// Returns the recently queued blocks per millisecond.
     pub fn compute_arrival_rate(&self) -> f64 {
         self.flows.values().map(|flow| flow.arrivals).sum::<f64>() / SMOOTHING_MS
+    }
+
+    /// Returns the blocks per millisecond that the agents receive. Rows that an outage has held back do not raise it.
+    pub fn compute_offered_rate(&self) -> f64 {
+        self.offered_block_count / SMOOTHING_MS
     }
 
     pub fn has_new_rows(&self) -> bool {

@@ -9,12 +9,12 @@ use bulwark_types::{ids::GroupId, time::Timestamp};
 
 use crate::{
     background::{BackgroundQueue, ForegroundDelay},
+    commits::CommitDelays,
     constants::{
         BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
         INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS,
-        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_COMMIT_QUEUE_MS,
-        MIN_QUEUE_MS, OUTAGE_MS, ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR,
-        SUPPLY_SMOOTHING_MS,
+        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_QUEUE_MS, OUTAGE_MS,
+        ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, TAKEOVER_LOAD_FACTOR,
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
@@ -22,6 +22,7 @@ use crate::{
     pipeline::{Pipeline, Results},
     queue::{FairQueue, Outlook, QueuedRow, RowClass, RowDemand},
     rows::{Batch, PendingRows, Stage},
+    vote_latency::Collection,
 };
 
 /// Why a row gets 429.
@@ -105,14 +106,10 @@ pub struct Scheduler<K> {
     /// The blocks that have been suspended since then, less those that have recently resumed and will finish again.
     suspended_block_count: f64,
     /// When this leader has taken over a shard with results.
-    takeover_time: Timestamp,
+    takeover_time: Option<Timestamp>,
     collection_delay: RecentMinimum,
-    commit_delay: RecentMinimum,
-    /// The longest recent commit, with exponential decay.
-    peak_commit_ms: f64,
-    /// The shortest commit, with a slow increase.
-    base_commit_ms: f64,
-    /// The same for collections.
+    commits: CommitDelays,
+    /// The shortest collection, with a slow increase.
     base_collection_ms: f64,
     /// The last batch of each group.
     last_batches: BTreeMap<GroupId, Batch>,
@@ -140,11 +137,9 @@ impl<K> Default for Scheduler<K> {
             pipeline: Pipeline::default(),
             finished_block_counts: BTreeMap::new(),
             suspended_block_count: 0.0,
-            takeover_time: Timestamp::default(),
+            takeover_time: None,
             collection_delay: RecentMinimum::default(),
-            commit_delay: RecentMinimum::default(),
-            peak_commit_ms: 0.0,
-            base_commit_ms: f64::INFINITY,
+            commits: CommitDelays::default(),
             base_collection_ms: f64::INFINITY,
             last_batches: BTreeMap::new(),
             base_interval_ms: 0.0,
@@ -208,7 +203,18 @@ impl<K: Copy + Ord> Scheduler<K> {
             _ => return,
         };
         let duration_ms = now.get_ms_since(batch.formed_at);
-        self.pipeline.record_collection(duration_ms);
+        self.pipeline.record_collection(duration_ms, now);
+        // A suspended row holds no capacity, so its delay needs no allowance.
+        if let Stage::Ready(_) = stage {
+            let collection = Collection {
+                extra_ms: duration_ms as f64 - self.base_collection_ms,
+                block_count: demand.block_count,
+                throughput: self.pipeline.measure_throughput(now),
+                smoothed_throughput: self.pipeline.get_smoothed_throughput(),
+                may_limit_shard: self.is_overloaded(now) && !self.commits.has_standing_queue(now),
+            };
+            self.pipeline.vote_latency.add_sample(&collection, now);
+        }
         self.collection_delay.add_sample(duration_ms, now);
         self.base_collection_ms = self.base_collection_ms.min(duration_ms as f64);
         self.rows.insert_row(key, demand, stage);
@@ -223,13 +229,13 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Records that a lease has committed, `duration_ms` after its proposal.
     pub fn record_commit(&mut self, duration_ms: u64, now: Timestamp) {
         self.advance_time(now);
-        // That was a stall. Its sample would refuse the very rows whose commits could correct it.
-        if duration_ms as f64 > MAX_TARGET_MS {
-            return;
+        self.pipeline.capacity.record_progress(now);
+        // The sample of a stall would refuse the very rows whose commits could correct it.
+        if duration_ms as f64 <= MAX_TARGET_MS {
+            self.commits.add_sample(duration_ms, now);
+        } else {
+            self.pipeline.capacity.record_stall_end(now);
         }
-        self.commit_delay.add_sample(duration_ms, now);
-        self.base_commit_ms = self.base_commit_ms.min(duration_ms as f64);
-        self.peak_commit_ms = self.peak_commit_ms.max(duration_ms as f64);
     }
 
     /// Returns the number of rows that wait for a batch.
@@ -263,15 +269,10 @@ impl<K: Copy + Ord> Scheduler<K> {
         self.advance_time(now);
         self.next_timeout = None;
         self.record_results(groups);
-        let delays = Delays {
-            collection_ms: self.collection_delay.get_delay_ms(now),
-            commit_ms: self.commit_delay.get_delay_ms(now),
-            peak_commit_ms: self.peak_commit_ms,
-            has_collection_queue: self.collection_delay.get_delay_ms(now)
-                > MARGIN_FACTOR * self.base_collection_ms + MIN_QUEUE_MS,
-            has_commit_queue: self.peak_commit_ms
-                > MARGIN_FACTOR * self.base_commit_ms + MIN_COMMIT_QUEUE_MS,
-        };
+        if self.pipeline.capacity.is_after_stall() {
+            self.commits.clear_queue();
+        }
+        let delays = self.measure_delays();
         let mut load = ShardLoad::new(groups, &self.pipeline, self.classify_load(), delays, now);
         self.lease_ready_rows(&mut load);
         for (index, supply) in groups.iter().enumerate() {
@@ -342,16 +343,43 @@ impl<K: Copy + Ord> Scheduler<K> {
         self.request_poll(self.now.add_ms(MAX_INTERVAL_MS as u64));
     }
 
+    fn measure_delays(&self) -> Delays {
+        let (now, commits) = (self.now, &self.commits);
+        let collection_ms = self.collection_delay.get_delay_ms(now);
+        Delays {
+            collection_ms,
+            commit_ms: commits.recent.get_delay_ms(now),
+            peak_commit_ms: commits.peak_ms,
+            has_commit_queue: commits.has_queue(now),
+            has_standing_commit_queue: commits.has_standing_queue(now),
+            has_collection_queue: self.pipeline.vote_latency.get_latency_ms() == 0.0
+                && collection_ms > MARGIN_FACTOR * self.base_collection_ms + MIN_QUEUE_MS,
+            has_inherited_overload: self.has_inherited_overload(),
+        }
+    }
+
+    /// Returns whether this leader has just taken over a shard that gets far more than it finishes.
+    fn has_inherited_overload(&self) -> bool {
+        (self.takeover_time).is_some_and(|time| self.now < time.add_ms(MEMORY_MS as u64))
+            && self.rows.queue.compute_offered_rate()
+                > TAKEOVER_LOAD_FACTOR * self.pipeline.proven_throughput
+    }
+
     fn classify_load(&self) -> LoadState {
         let (queue, throughput) = (&self.rows.queue, self.pipeline.proven_throughput);
         // The rows that have waited for a new leader arrive at once.
         let outage_factor = OUTAGE_MS as f64 / SMOOTHING_MS
-            * compute_decay(self.now.get_ms_since(self.takeover_time), SMOOTHING_MS);
+            * compute_decay(
+                self.now
+                    .get_ms_since(self.takeover_time.unwrap_or_default()),
+                SMOOTHING_MS,
+            );
         let has_steady_arrivals =
             queue.compute_arrival_rate() <= (STEADY_LOAD_FACTOR + outage_factor) * throughput;
         if self.is_overloaded(self.now) {
             LoadState::Overloaded
         } else if has_steady_arrivals
+            && !self.has_inherited_overload()
             && queue.count_blocks() as f64 <= OUTAGE_MS as f64 * throughput
         {
             LoadState::Steady
@@ -363,7 +391,7 @@ impl<K: Copy + Ord> Scheduler<K> {
     fn record_results(&mut self, groups: &[GroupSupply]) {
         let is_first_poll = self.finished_block_counts.is_empty();
         // Under overload, a full link also makes banks silent, and their rows prove no throughput.
-        let is_overloaded = self.is_overloaded(self.now);
+        let is_overloaded = self.is_overloaded(self.now) || self.has_inherited_overload();
         let suspended_count = self.suspended_block_count.max(0.0);
         self.suspended_block_count -= suspended_count;
         let mut results = Results {
@@ -397,8 +425,9 @@ impl<K: Copy + Ord> Scheduler<K> {
                 .iter()
                 .map(|supply| supply.rate.get_last_throughput());
             self.pipeline.proven_throughput = rates.sum();
+            (self.pipeline.capacity).set_throughput(self.pipeline.proven_throughput, self.now);
             if self.pipeline.proven_throughput > 0.0 {
-                self.takeover_time = self.now;
+                self.takeover_time = Some(self.now);
             }
         }
     }
@@ -407,9 +436,8 @@ impl<K: Copy + Ord> Scheduler<K> {
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.now, now));
         if elapsed_ms > 0 {
             self.rows.queue.advance_time(now);
-            self.peak_commit_ms *= compute_decay(elapsed_ms, SUPPLY_SMOOTHING_MS);
+            self.commits.advance_time(elapsed_ms, now);
             self.base_collection_ms += BASE_DELAY_DRIFT * elapsed_ms as f64;
-            self.base_commit_ms += BASE_DELAY_DRIFT * elapsed_ms as f64;
             self.suspended_block_count *= compute_decay(elapsed_ms, SMOOTHING_MS);
             (self.forecaster).advance_time(elapsed_ms, self.pipeline.measure_throughput(now));
         }
@@ -667,13 +695,13 @@ impl<K: Copy + Ord> Scheduler<K> {
         };
         let rows =
             (self.rows.queue).take_batch(|row| is_eligible(row, group, required_ms), try_add);
+        self.pipeline.capacity.row_block_count = block_count as f64 / rows.len().max(1) as f64;
         self.start_collection(group, &rows);
         // A window that is filled at once also empties at once, which leaves a shared resource idle.
         if load.state == LoadState::Overloaded
             || (load.state == LoadState::Rising && self.forecaster.is_saturated())
         {
-            let throughput = (self.pipeline.measure_throughput(now)).max(load.lasting_throughput);
-            let duration_ms = block_count as f64 / (MARGIN_FACTOR * throughput);
+            let duration_ms = block_count as f64 / (MARGIN_FACTOR * load.expected_throughput);
             self.paced_until = now.add_ms(duration_ms.min(MAX_PACING_MS) as u64);
         }
         true

@@ -342,6 +342,7 @@ impl<K: Copy + Ord> Sequencer<K> {
         };
         let demand = RowDemand {
             bank: row.get_header().submitter,
+            received_at: (row.get_header().deadline).subtract_ms(row.submission.timeout_ms.into()),
             cutoff: row.cutoff,
             block_count: row.block_count,
             contributor_count: row.get_header().contributors.len(),

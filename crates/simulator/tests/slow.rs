@@ -75,7 +75,7 @@ fn generation_continues_when_the_round_trip_rises_from_2_to_50_ms() {
 
 /// HANG29. The code decides which seed fails, and whether at the seat or at a refusal for lack of stock.
 #[test]
-#[should_panic(expected = "P8: ")]
+#[should_panic(expected = "HANG29: ")]
 fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
     let conditions = SlowConditions {
         round_trip_ms: 20,
@@ -84,7 +84,14 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
     };
     for seed in 0..20 {
         println!("seed {seed}");
-        run_slow_seed(seed, conditions);
+        let Err(payload) = std::panic::catch_unwind(|| run_slow_seed(seed, conditions)) else {
+            continue;
+        };
+        let message = payload.downcast_ref::<String>().map_or("", String::as_str);
+        let is_known = message == "P8: a worker with Loss(0.05) has a seat"
+            || (message.starts_with("P8: group ") && message.ends_with(" refused a job"));
+        assert!(is_known, "seed {seed} has another failure: {message}");
+        panic!("HANG29: {message}");
     }
 }
 

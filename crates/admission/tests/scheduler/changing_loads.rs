@@ -113,6 +113,26 @@ fn stuck_jobs_with_long_timeouts_cause_no_refusal_when_they_end() {
 }
 
 #[test]
+fn stuck_jobs_with_long_timeouts_cause_no_refusal_while_they_are_live() {
+    let jobs = run_scenario(&Scenario {
+        group_count: 2,
+        loads: vec![
+            build_bank_load(7, 100.0, 60_000, 0..6000),
+            build_bank_load(0, 2.0, 3000, 45_000..50_000),
+        ],
+        fault: Some((0, Fault::StuckRows(70_000))),
+        ..build_peak_scenario(5)
+    });
+    let summary = summarize_jobs(jobs.iter());
+    assert!(summary.late_count >= 25, "{summary:?}");
+    let summary = summarize_jobs(jobs.iter().filter(|job| job.timeout_ms == 3000));
+    assert_eq!(
+        summary.on_time_count + summary.late_count,
+        summary.offered_count
+    );
+}
+
+#[test]
 fn slight_overload_from_a_cold_start_keeps_goodput_and_deadlines() {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {

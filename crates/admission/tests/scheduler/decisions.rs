@@ -30,6 +30,7 @@ fn build_group(index: u16, stock_row_count: u64) -> GroupSupply {
 fn build_demand(bank: u16, remaining_ms: u64, class: RowClass) -> RowDemand {
     RowDemand {
         bank: BankId(bank),
+        received_at: START,
         cutoff: START.add_ms(remaining_ms),
         block_count: BLOCK_COUNT,
         contributor_count: 60,

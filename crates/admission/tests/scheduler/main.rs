@@ -8,6 +8,7 @@ mod decisions;
 mod known_misses;
 mod model;
 mod overload;
+mod recovery;
 
 use std::ops::Range;
 
@@ -60,6 +61,7 @@ fn build_peak_scenario(round_trip_ms: u64) -> Scenario {
         bottleneck: Bottleneck::SharedHost,
         capacity: CAPACITY,
         round_trip_ms,
+        jitter_ms: 0.0,
         loads: vec![build_load(PEAK_RATE, 3000)],
         fault: None,
     }

@@ -47,6 +47,8 @@ pub enum Bottleneck {
     LeaderLink,
     /// One queue for the collection and the evaluation.
     SharedHost,
+    /// The link of the first bank, which only its own submissions use.
+    SubmitterLink,
 }
 
 /// Poisson arrivals.
@@ -75,11 +77,15 @@ pub enum Fault {
     SlowFsync(u64),
     /// One bank votes after this many milliseconds.
     SlowBank(u64),
+    /// One bank answers steadily, but each vote takes between these many milliseconds.
+    BusyBank(u64, u64),
     /// One bank's agent runs only once in this many milliseconds.
     StarvedAgent(u64),
     DeadBank,
     /// The first group stops, and its rows are collected again after this many milliseconds.
     LostGroup(u64),
+    /// For this many milliseconds, every twentieth row loses its lease and then waits for a bank that counted before.
+    StuckRows(u64),
     /// The capacity is divided by this factor.
     Slowdown(f64),
 }
@@ -94,6 +100,8 @@ pub struct Scenario {
     /// In jobs per second.
     pub capacity: f64,
     pub round_trip_ms: u64,
+    /// The mean of an exponential delay in each collection and evaluation, as on busy hosts. A commit has a fifth of it.
+    pub jitter_ms: f64,
     pub loads: Vec<Load>,
     /// With its start time.
     pub fault: Option<(u64, Fault)>,
@@ -123,6 +131,7 @@ pub struct Job {
 
 #[derive(Clone, Copy)]
 enum Step {
+    Submit,
     Suspend,
     MarkReady,
     CommitLease,
@@ -290,6 +299,13 @@ impl Model<'_> {
             as u64
     }
 
+    fn draw_jitter_ms(&mut self, fraction: f64) -> u64 {
+        match fraction * self.scenario.jitter_ms {
+            0.0 => 0,
+            mean_ms => (-mean_ms * (1.0 - self.rng.random::<f64>()).ln()) as u64,
+        }
+    }
+
     /// Returns when an entry for `row_count` rows commits. It first waits for the fsync in progress.
     fn draw_commit_time(&mut self, row_count: usize) -> u64 {
         let sent_at_ms = match self.scenario.bottleneck {
@@ -303,7 +319,10 @@ impl Model<'_> {
             }
             _ => (sent_at_ms, 2),
         };
-        start_ms.next_multiple_of(fsync_ms) + fsync_ms + self.draw_network_ms(1.0)
+        start_ms.next_multiple_of(fsync_ms)
+            + fsync_ms
+            + self.draw_network_ms(1.0)
+            + self.draw_jitter_ms(0.2)
     }
 
     fn run_groups(&mut self) {
@@ -362,7 +381,10 @@ impl Model<'_> {
                 (group.evaluations).extract_if(.., |entry| entry.1 <= 0.0 && entry.2 <= now_ms);
             finished_batches.extend(finished.map(|entry| entry.0));
         }
-        for batch in finished_batches {
+        for mut batch in finished_batches {
+            for (stuck_batch, _) in self.take_stuck_rows(&mut batch, |_| true) {
+                self.schedule_step(now_ms, Step::Lapse, &stuck_batch);
+            }
             let time_ms = self.draw_commit_time(batch.rows.len());
             self.schedule_step(
                 time_ms,
@@ -395,6 +417,7 @@ impl Model<'_> {
         let job = &self.jobs[index];
         let demand = RowDemand {
             bank: BankId(job.bank as u16),
+            received_at: Timestamp(job.arrival_ms),
             cutoff: Timestamp(job.arrival_ms + job.timeout_ms - SKEW_BOUND_MS),
             block_count: BLOCK_COUNT,
             contributor_count: BANK_COUNT,
@@ -403,6 +426,50 @@ impl Model<'_> {
         self.scheduler
             .enqueue_row(index, demand, Timestamp(self.now_ms));
         self.has_event = true;
+    }
+
+    fn submit_job(&mut self, index: usize) {
+        let job = &self.jobs[index];
+        if self.scenario.bottleneck != Bottleneck::SubmitterLink || job.bank != 0 {
+            return self.enqueue_job(index, RowClass::New);
+        }
+        let deadline_ms = job.arrival_ms + job.timeout_ms;
+        // The agent cancels a call that has not left by its deadline.
+        if self.busy_until_ms as u64 >= deadline_ms {
+            return self.end_job(index, Outcome::Refused, deadline_ms);
+        }
+        let batch = Batch {
+            group_index: 0,
+            rows: vec![index],
+            started_at_ms: self.now_ms,
+        };
+        let time_ms = self.use_resource(0.0, 1.0);
+        self.schedule_step(time_ms, Step::Submit, &batch);
+    }
+
+    /// Removes every twentieth row of `batch` for which `is_stuck` holds, and returns each with the end of its wait.
+    fn take_stuck_rows(
+        &self,
+        batch: &mut Batch,
+        is_stuck: impl Fn(&Job) -> bool,
+    ) -> Vec<(Batch, u64)> {
+        let Some((start_ms, Fault::StuckRows(duration_ms))) = self.get_fault() else {
+            return Vec::new();
+        };
+        let get_end_ms = |job: &Job| (start_ms + duration_ms).min(job.arrival_ms + job.timeout_ms);
+        let indexes = Vec::from_iter(batch.rows.extract_if(.., |&mut index| {
+            let job = &self.jobs[index];
+            index.is_multiple_of(20) && self.now_ms < get_end_ms(job) && is_stuck(job)
+        }));
+        let build_batch = |index| Batch {
+            rows: vec![index],
+            ..*batch
+        };
+        Vec::from_iter(
+            indexes
+                .into_iter()
+                .map(|index| (build_batch(index), get_end_ms(&self.jobs[index]))),
+        )
     }
 
     /// Returns the job's index.
@@ -426,7 +493,7 @@ impl Model<'_> {
             .filter(|job| job.arrival_ms + hop_ms <= now.0)
         {
             if job.outcome == Outcome::Pending && !job.is_saved {
-                self.enqueue_job(*submitted_count, RowClass::New);
+                self.submit_job(*submitted_count);
             }
             *submitted_count += 1;
         }
@@ -460,7 +527,9 @@ impl Model<'_> {
                 started_at_ms: now.0,
             };
             match decision {
-                Decision::Collect { group, rows } => self.collect_batch(&build_batch(group, rows)),
+                Decision::Collect { group, rows } => {
+                    self.collect_batch(&mut build_batch(group, rows))
+                }
                 Decision::Lease { group, rows } => self.propose_lease(build_batch(group, rows)),
                 // A linearizable read precedes the response.
                 Decision::Refuse(index, _) => {
@@ -474,18 +543,29 @@ impl Model<'_> {
         );
     }
 
-    fn collect_batch(&mut self, batch: &Batch) {
+    fn collect_batch(&mut self, batch: &mut Batch) {
+        for (stuck_batch, end_ms) in self.take_stuck_rows(batch, |job| job.is_saved) {
+            self.schedule_step(self.now_ms + SILENT_BANK_MS, Step::Suspend, &stuck_batch);
+            self.schedule_step(end_ms, Step::MarkReady, &stuck_batch);
+        }
         let (now_ms, row_count) = (self.now_ms, batch.rows.len());
         (batch.rows.iter()).for_each(|&index| self.jobs[index].batch_row_count = row_count);
         let served_at_ms = match self.scenario.bottleneck {
             Bottleneck::AgentCpu => self.use_resource(1.0, row_count as f64),
             Bottleneck::LeaderLink => self.use_resource(1.0, 0.8 * row_count as f64),
             Bottleneck::SharedHost => self.use_resource(1.0, 0.2 * row_count as f64),
-            Bottleneck::Triples | Bottleneck::Workers | Bottleneck::Evaluation => now_ms,
+            _ => now_ms,
         };
-        let voted_at_ms = served_at_ms + self.draw_network_ms(1.0) + self.rng.random_range(2..6);
+        let voted_at_ms = served_at_ms
+            + self.draw_network_ms(1.0)
+            + self.rng.random_range(2..6)
+            + self.draw_jitter_ms(1.0);
         let (silent_since_ms, last_vote_ms) = match self.get_fault() {
             Some((start_ms, Fault::SlowBank(delay_ms))) => (start_ms, now_ms + delay_ms),
+            Some((_, Fault::BusyBank(min_ms, max_ms))) => {
+                let time_ms = now_ms + self.rng.random_range(min_ms..max_ms);
+                (time_ms, time_ms)
+            }
             Some((start_ms, Fault::DeadBank)) => (start_ms, start_ms + DEAD_BANK_NOTICE_MS),
             Some((_, Fault::StarvedAgent(period_ms))) => {
                 let time_ms = voted_at_ms.next_multiple_of(period_ms);
@@ -525,7 +605,7 @@ impl Model<'_> {
             Bottleneck::SharedHost => self.use_resource(0.0, 0.8 * row_count as f64),
             _ => self.now_ms,
         };
-        let end_ms = (served_at_ms + self.draw_network_ms(4.5))
+        let end_ms = (served_at_ms + self.draw_network_ms(4.5) + self.draw_jitter_ms(1.0))
             .max(committed_at_ms + self.draw_network_ms(2.0));
         (self.groups[batch.group_index].evaluations).push((batch, row_count as f64, end_ms));
     }
@@ -540,6 +620,7 @@ impl Model<'_> {
         }
         let indexes = batch.rows.iter().copied();
         match step {
+            Step::Submit => indexes.for_each(|index| self.enqueue_job(index, RowClass::New)),
             Step::Suspend => indexes.for_each(|index| self.scheduler.suspend_row(index, now)),
             Step::MarkReady => indexes.for_each(|index| self.scheduler.mark_ready(index, now)),
             Step::CommitLease => (self.scheduler).record_commit(now.0 - batch.started_at_ms, now),

@@ -308,6 +308,32 @@ fn small_bank_of_a_small_overloaded_shard_is_served() {
 }
 
 #[test]
+fn bank_with_a_slow_link_is_limited_to_what_it_carries() {
+    let mut requirements = Requirements::default();
+    for factor in [2.0, 4.0] {
+        let capacity = 0.21 * PEAK_RATE / factor;
+        let jobs = run_scenario(&Scenario {
+            bottleneck: Bottleneck::SubmitterLink,
+            capacity,
+            ..build_peak_scenario(5)
+        });
+        let run = format!("SubmitterLink, {factor} x");
+        requirements.require_all_on_time(&run, jobs.iter().filter(|job| job.bank != 0));
+        let summary = summarize_jobs(jobs.iter().filter(|job| job.bank == 0));
+        assert!(
+            summary.late_count <= summary.on_time_count / 200,
+            "{summary:?}"
+        );
+        let goodput = summary.on_time_count as f64 / (capacity * (DURATION_MS / 1000) as f64);
+        requirements.require_at_most(
+            format!("{run}: percent unused"),
+            100.0 * (1.0 - goodput),
+            10.0,
+        );
+    }
+}
+
+#[test]
 fn first_refusals_of_an_overload_come_early() {
     let loads = vec![Load {
         period_ms: 0..10_000,
