@@ -45,3 +45,13 @@ These failed in loops on a busy host:
 | `new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation` | The leader still avoided the first agent, and the second answered from its own book 11 ms after the confirmation, 65 ms before it heard of it. That is the known limit of a change without `book switch`. | It also waits until the second agent has given up its book |
 | `dead_or_paused_bank_is_missing_until_it_recovers` | Starved workers took 1.2 s for one job, so the ledger refused the next check, whose timeout is 1 s, with 429 before it asked any bank | `assert_failed` repeats a 429, as the API prescribes, and requires the same 424 |
 | `verdict_follows_the_loss_of_the_leader_and_a_follower` | A job with a timeout of 6 s got no verdict, while another run of CI had the same cores at a higher priority. The logs show starved workers; the job was not traced. | None |
+
+The loops ran on 4 to 8 cores of a host with a load average of 140 to 270, with fewer cores for each cluster than CI has. So few runs can show a frequent failure, but cannot bound a rare one.
+
+| Suite | Whole runs | Failed tests |
+|---|---|---|
+| `cluster` | 4, and half of a fifth beside another CI | The first of the table above in a whole run, and the other two in the half |
+| `client` | 3 | 0 |
+| `processes` | 2 | 0 |
+| `faults` | 1 | 0 |
+| `rust`, without the simulations and `bulwark-mpc` | 1 | 0 |
