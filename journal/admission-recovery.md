@@ -68,8 +68,24 @@ The model, on a shared host with a capacity of 1,800/s at 20 ms. Checks on time 
 Seven of the 32 entries of `known_misses.rs` are gone, and none is wider. The thresholds were chosen on seed 1. Seeds 2 and 3 miss 1 and 3 requirements of the new runs, by at most 3.5 points, where the former scheduler misses 35.
 Of the older requirements they miss 29 and 27, against 30 and 25, so those have gained no margin.
 
+## On processes
+
+`taskset -c 6-9 benchmarks/overload.py ledger_links faults cold_bursts`, once, with a debug build of this change, on four cores of a busy host. The other resources and the warm bursts have not been run.
+
+| Run | Admitted checks on time (target 99.9%) | Loss of light banks (under 1%) | Goodput (90%) |
+|---|---|---|---|
+| Ledger links, 2 and 4 times 71/s | 100% and **99.82%** | 0 | 124 and 119%, so the capacity run measured too little |
+| A dead bank at 190/s | 100% | **1.9%** | 98% |
+| An agent that runs for 20 of each 200 ms | 100% | 0 | 101% |
+| An agent that is 450 ms late | 100% | 0 | 101% |
+| From 2 s after all replicas paused for 3 s | | | **88%** |
+| A burst on an idle cluster, bursting banks: 1 | 100.00% | | |
+| A burst on an idle cluster, bursting banks: 20 | 100.00% | | |
+| A burst on an idle cluster, bursting banks: 60 | 100.00% | | |
+
 ## Not solved
 
+- A [cold shard with slow disks](full-shard.md#open-a-cold-shard-with-slow-disks) still admits about one check a second.
 - A slow bank that costs an overloaded shard under 40% of its peak is not noticed. Nor is one whose votes take over 750 ms more, unless it is silent or the base delay follows.
 - A submitter's own full link. Its queue is first in, first out, so each row arrives too late: 13 to 20% of the link's capacity is on time. The agent would need a window of its own, as the [credits](admission-one-window.md) gave it.
 - The model's clock starts at 0, which a cold scheduler takes for the time of a takeover. So its first second allows more than a real one does.
