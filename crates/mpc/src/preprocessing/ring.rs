@@ -1,4 +1,4 @@
-//! Who is the king of a batch, and the order of the other four seats in its ring.
+//! The order of the other four seats in the ring of each king.
 
 use std::array;
 
@@ -30,11 +30,9 @@ impl Rings {
         (light_count <= SEEDED_SEAT_COUNT).then_some(Self { orders, is_light })
     }
 
-    /// Returns the king of the batch `index`. The seats that are not light take turns.
-    pub fn get_king(&self, index: u64) -> usize {
-        let mut kings = (0..SEAT_COUNT).filter(|&seat| !self.is_light[seat]);
-        let turn = index % kings.clone().count() as u64;
-        kings.nth(turn as usize).expect("turn is below the count")
+    /// Returns whether `seat` exists and is not light.
+    pub fn can_be_king(&self, seat: usize) -> bool {
+        self.is_light.get(seat) == Some(&false)
     }
 
     /// Returns the seat at `position` of the ring of `king`.
