@@ -66,8 +66,6 @@ pub struct LocalCommittee {
     /// The number of bytes delivered so far.
     pub byte_count: usize,
     next_index: u64,
-    /// The seats that are not light.
-    kings: Vec<usize>,
 }
 
 impl LocalCommittee {
@@ -100,21 +98,14 @@ impl LocalCommittee {
             message_count: 0,
             byte_count: 0,
             next_index: 0,
-            kings: (0..SEAT_COUNT).filter(|&seat| !is_light[seat]).collect(),
         }
-    }
-
-    /// Returns the king of the batch `index`. The seats that are not light take turns.
-    pub fn get_king(&self, index: u64) -> usize {
-        self.kings[(index % self.kings.len() as u64) as usize]
     }
 
     /// Generates the next batch, and returns each seat's shares of it.
     pub fn generate_batch(&mut self) -> [Arc<BlockBatch>; SEAT_COUNT] {
-        let king = self.get_king(self.next_index);
         for generator in &mut self.generators {
             generator
-                .start_batch(self.next_index, king)
+                .start_batch(self.next_index)
                 .expect("increasing index");
         }
         self.next_index += 1;

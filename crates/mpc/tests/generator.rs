@@ -34,7 +34,7 @@ fn start_epoch(batch_block_count: usize) -> ([Generator; 5], Vec<u8>) {
             Ok(())
         );
     }
-    assert_eq!(generators[1].start_batch(0, 0), Ok(()));
+    assert_eq!(generators[1].start_batch(0), Ok(()));
     let message = take_messages(&mut generators).remove(0).2.into();
     (generators, message)
 }
@@ -51,7 +51,6 @@ fn reordered_duplicated_and_early_messages_give_each_batch_once() {
     for seed in 0..50 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut generators = LocalCommittee::new(seed, 3).generators;
-        let kings = INDEXES.map(|_| rng.random_range(0..5));
         let (mut messages, mut started_counts) = (take_messages(&mut generators), [0; 5]);
         while !messages.is_empty() || started_counts != [INDEXES.len(); 5] {
             let seat = rng.random_range(0..5);
@@ -59,7 +58,7 @@ fn reordered_duplicated_and_early_messages_give_each_batch_once() {
                 .get(started_counts[seat])
                 .filter(|_| rng.random_bool(0.3))
             {
-                (generators[seat].start_batch(*index, kings[started_counts[seat]])).unwrap();
+                generators[seat].start_batch(*index).unwrap();
                 started_counts[seat] += 1;
             } else if !messages.is_empty() {
                 let index = rng.random_range(0..messages.len());
@@ -106,7 +105,6 @@ fn reordered_duplicated_and_early_messages_give_each_batch_once() {
 #[test]
 fn malformed_messages_name_their_fault() {
     let (mut generators, message) = start_epoch(2);
-    generators[2].start_batch(0, 0).unwrap();
     let mut deliver = |sender: usize, recipient: usize, change: fn(&mut Vec<u8>)| {
         let mut message = message.clone();
         change(&mut message);
@@ -147,7 +145,7 @@ fn corrupted_messages_never_panic() {
         let mut generators = LocalCommittee::new(seed, 1).generators;
         generators
             .iter_mut()
-            .for_each(|generator| generator.start_batch(seed, seed as usize % 5).unwrap());
+            .for_each(|generator| generator.start_batch(seed).unwrap());
         let mut messages = take_messages(&mut generators);
         while let Some((sender, recipient, message)) = messages.pop() {
             let mut corrupted = message.to_vec();
@@ -187,42 +185,23 @@ fn buffering_and_batches_in_flight_are_bounded() {
             generators[0].handle_message(1, message.clone().into()),
             expected
         );
-        assert_eq!(generators[2].start_batch(count as u64, count % 5), expected);
+        assert_eq!(generators[2].start_batch(count as u64), expected);
     }
 }
 
 #[test]
 fn a_batch_index_is_never_started_twice() {
     let (mut generators, _) = start_epoch(1);
-    generators[1].start_batch(7, 2).unwrap();
+    generators[1].start_batch(7).unwrap();
     for index in [0, 6, 7] {
         assert_eq!(
-            generators[1].start_batch(index, 0),
+            generators[1].start_batch(index),
             Err(GeneratorError::BatchOrder {
                 index,
                 last_index: 7
             })
         );
     }
-}
-
-#[test]
-fn a_light_or_unknown_seat_is_no_king() {
-    let points = [1, 2, 9, 4, 5].map(Fp::new);
-    let [mut generator, ..] = LocalCommittee::with_points(1, points, 1).generators;
-    for king in [2, 5] {
-        assert_eq!(generator.start_batch(3, king), Err(GeneratorError::King(3)));
-    }
-    assert_eq!(generator.start_batch(3, 4), Ok(()));
-}
-
-/// It would otherwise be read as the king's reply, whose length was never checked.
-#[test]
-fn early_contribution_is_dropped_if_its_sender_becomes_the_king() {
-    let (mut generators, message) = start_epoch(1);
-    generators[0].handle_message(1, message.into()).unwrap();
-    generators[0].start_batch(0, 1).unwrap();
-    assert_eq!(take_messages(&mut generators).len(), 1);
 }
 
 #[test]
@@ -256,13 +235,9 @@ fn bad_configurations_are_refused() {
 #[test]
 fn light_seat_has_about_half_of_the_traffic() {
     let count_bytes_of_seat_2 = |points: [u64; 5]| {
-        let committee = LocalCommittee::with_points(1, points.map(Fp::new), 176);
-        let kings = Vec::from_iter((0..20).map(|index| committee.get_king(index)));
-        let mut generators = committee.generators;
+        let mut generators = LocalCommittee::with_points(1, points.map(Fp::new), 176).generators;
         for generator in &mut generators {
-            for (index, &king) in (0..).zip(&kings) {
-                generator.start_batch(index, king).unwrap();
-            }
+            (0..20).for_each(|index| generator.start_batch(index).unwrap());
         }
         let mut byte_count = 0;
         while let messages = take_messages(&mut generators)

@@ -65,7 +65,7 @@ async fn run_seat(
             }
         }
         while started_count < batch_count.min(finished_count + WINDOW_LENGTH) {
-            generator.start_batch(started_count, started_count as usize % SEAT_COUNT)?;
+            generator.start_batch(started_count)?;
             started_count += 1;
         }
         while let Some((recipient, message)) = generator.poll_message() {

@@ -23,7 +23,7 @@ use crate::{
     block_store::BlockStore,
     context::Context,
     lateness::BatchWaits,
-    message::{EpochPlan, Generation, GuestStatus, StartedBatches},
+    message::{EpochPlan, Generation, GuestStatus},
     spare_batches::SpareBatches,
 };
 
@@ -75,7 +75,7 @@ struct SeatState {
     /// `None` after an error, and once the epoch has ended.
     generator: Option<Generator>,
     /// The batches that the coordinator has started.
-    batches: StartedBatches,
+    batch_count: u64,
     /// Those of them that this seat has started.
     started_count: u64,
     waits: BatchWaits,
@@ -240,7 +240,7 @@ impl Seats {
                 SeatState {
                     plan: plan.clone(),
                     generator,
-                    batches: StartedBatches::default(),
+                    batch_count: 0,
                     started_count: 0,
                     waits: BatchWaits::default(),
                     acknowledged_seats: MemberSet::default(),
@@ -265,7 +265,7 @@ impl Seats {
 
 impl SeatState {
     fn has_unstarted_batch(&self) -> bool {
-        self.generator.is_some() && self.started_count < self.batches.count
+        self.generator.is_some() && self.started_count < self.batch_count
     }
 
     fn start_batch(&mut self, spare_batches: &mut SpareBatches) -> Result<(), GeneratorError> {
@@ -275,10 +275,8 @@ impl SeatState {
         if let Some(batch) = spare_batches.take_batch() {
             generator.recycle_batch(batch);
         }
-        let index = self.started_count;
         self.started_count += 1;
-        let king = (self.batches.get_king(index)).ok_or(GeneratorError::King(index))?;
-        generator.start_batch(index, king.into())
+        generator.start_batch(self.started_count - 1)
     }
 
     fn handle_message(
@@ -290,9 +288,7 @@ impl SeatState {
         let Some(generator) = &mut self.generator else {
             return Ok(());
         };
-        if message.batches.count > self.batches.count {
-            self.batches = message.batches;
-        }
+        self.batch_count = self.batch_count.max(message.batch_count);
         let (sender, seat) = (self.plan.seats[sender_seat].worker, sender_seat as u8);
         if sender.group != self.plan.group {
             self.waits.record_guest_message(seat);
@@ -300,7 +296,7 @@ impl SeatState {
             self.acknowledged_seats.insert(seat);
             let acknowledgement = Generation {
                 plan: self.plan.clone(),
-                batches: self.batches.clone(),
+                batch_count: self.batch_count,
                 payload: Bytes::new(),
             };
             context.send(sender, Message::Generation(acknowledgement));
@@ -330,7 +326,7 @@ impl SeatState {
         while let Some((seat, payload)) = generator.poll_message() {
             let message = Generation {
                 plan: self.plan.clone(),
-                batches: self.batches.clone(),
+                batch_count: self.batch_count,
                 payload,
             };
             context.send(self.plan.seats[seat].worker, Message::Generation(message));

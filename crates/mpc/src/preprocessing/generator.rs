@@ -88,14 +88,11 @@ impl Generator {
             Some(batch).filter(|batch| batch.get_block_count() == self.batch_block_count);
     }
 
-    /// Starts the batch `index`. Every seat must start it with the same `king`, which is not a light seat.
+    /// Starts the batch `index`. Every seat must start it.
     ///
     /// Indexes must increase, so that no pseudorandom stream is used twice. A batch that starts
     /// before the keys have arrived waits for them.
-    pub fn start_batch(&mut self, index: u64, king: usize) -> Result<(), GeneratorError> {
-        if !self.seat.rings.can_be_king(king) {
-            return Err(GeneratorError::King(index));
-        }
+    pub fn start_batch(&mut self, index: u64) -> Result<(), GeneratorError> {
         if let Some(last_index) = self
             .last_started_index
             .filter(|last_index| index <= *last_index)
@@ -112,9 +109,8 @@ impl Generator {
         let run = self
             .runs
             .entry(index)
-            .or_insert_with(|| BatchRun::new(index, king));
-        run.start_batch(
-            king,
+            .or_insert_with(|| BatchRun::new(index));
+        run.batch = Some(
             (self.spare_batch.take()).unwrap_or_else(|| BlockBatch::new(self.batch_block_count)),
         );
         self.advance_batch(index)
@@ -150,7 +146,7 @@ impl Generator {
             let run = self.runs.get(&index)?;
             Some((
                 index,
-                run.list_awaited_seats(self.seat.index)?,
+                run.list_awaited_seats(&self.seat.rings, self.seat.index)?,
             ))
         })
     }
@@ -175,22 +171,19 @@ impl Generator {
             seat,
             field: "level",
         })?;
-        let (run, own_seat) = (self.runs.get(&index), self.seat.index);
-        if run.is_none() && self.last_started_index >= Some(index) {
-            return Ok(());
-        }
-        let king = run.map_or(own_seat, |run| run.king);
-        let column_count = count_message_columns(&self.seat.rings, king, gates, seat, own_seat);
+        let rings = &self.seat.rings;
+        let column_count =
+            count_message_columns(rings, rings.get_king(index), gates, seat, self.seat.index);
         check_length(
             seat,
             &payload,
             column_count * get_column_length(self.batch_block_count),
         )?;
-        if run.is_none() {
+        if self.last_started_index < Some(index) && !self.runs.contains_key(&index) {
             if self.runs.len() - self.started_indexes.len() >= MAX_BATCHES_IN_FLIGHT {
                 return Err(GeneratorError::TooManyBatches);
             }
-            self.runs.insert(index, BatchRun::new(index, king));
+            self.runs.insert(index, BatchRun::new(index));
         }
         if let Some(run) = self.runs.get_mut(&index) {
             run.receive(level, seat, payload);

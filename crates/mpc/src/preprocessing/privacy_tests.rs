@@ -266,11 +266,10 @@ fn count_words_read(rings: Rings, block_count: usize) -> [usize; 5] {
         )
         .unwrap()
     });
-    let kings = (0..5).filter(|&seat| rings.can_be_king(seat)).cycle();
-    for (batch_index, king) in (0..6).chain([1 << 32, 1 << 63]).zip(kings) {
+    for batch_index in (0..6).chain([1 << 32, 1 << 63]) {
         let mut runs = [(); 5].map(|()| {
-            let mut run = BatchRun::new(batch_index, king);
-            run.start_batch(king, BlockBatch::new(block_count));
+            let mut run = BatchRun::new(batch_index);
+            run.batch = Some(BlockBatch::new(block_count));
             Some(run)
         });
         while runs.iter().any(Option::is_some) {

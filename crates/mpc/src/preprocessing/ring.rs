@@ -1,4 +1,4 @@
-//! The order of the other four seats in the ring of each king.
+//! Who is the king of a batch, and the order of the other four seats in its ring.
 
 use std::array;
 
@@ -30,9 +30,11 @@ impl Rings {
         (light_count <= SEEDED_SEAT_COUNT).then_some(Self { orders, is_light })
     }
 
-    /// Returns whether `seat` exists and is not light.
-    pub fn can_be_king(&self, seat: usize) -> bool {
-        self.is_light.get(seat) == Some(&false)
+    /// Returns the king of the batch `index`. The seats that are not light take turns.
+    pub fn get_king(&self, index: u64) -> usize {
+        let mut kings = (0..SEAT_COUNT).filter(|&seat| !self.is_light[seat]);
+        let turn = index % kings.clone().count() as u64;
+        kings.nth(turn as usize).expect("turn is below the count")
     }
 
     /// Returns the seat at `position` of the ring of `king`.

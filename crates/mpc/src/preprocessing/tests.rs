@@ -108,7 +108,7 @@ fn a_zero_square_fails_the_batch() {
         let mut generators = LocalCommittee::new(1, 1).generators;
         generators
             .iter_mut()
-            .for_each(|generator| generator.start_batch(0, 0).unwrap());
+            .for_each(|generator| generator.start_batch(0).unwrap());
         for sender in 0..5 {
             while let Some((recipient, message)) = generators[sender].poll_message() {
                 let mut message = message.to_vec();
@@ -169,12 +169,11 @@ fn every_instruction_set_gives_the_same_transcript() {
 /// Returns the messages and the shares of one batch under each king.
 fn record_batches(points: [u64; 5], reuses_memory: bool) -> (Vec<bytes::Bytes>, Vec<Fp>) {
     const BLOCK_COUNT: usize = 2 * 176 + 3;
-    let committee = LocalCommittee::with_points(1, points.map(Fp::new), BLOCK_COUNT);
-    let kings = [0, 1, 2, 3, 4].map(|index| committee.get_king(index));
-    let mut generators = committee.generators;
+    let mut generators =
+        LocalCommittee::with_points(1, points.map(Fp::new), BLOCK_COUNT).generators;
     let (mut messages, mut shares) = (Vec::new(), Vec::new());
-    for (index, king) in (0..).zip(kings) {
-        (generators.iter_mut()).for_each(|generator| generator.start_batch(index, king).unwrap());
+    for index in 0..5 {
+        (generators.iter_mut()).for_each(|generator| generator.start_batch(index).unwrap());
         while let Some((sender, (recipient, message))) =
             (0..5).find_map(|seat| Some((seat, generators[seat].poll_message()?)))
         {

@@ -376,7 +376,6 @@ impl Committee {
     pub(super) fn start_batches(
         &mut self,
         context: &mut Context,
-        liveness: &Liveness,
         missing_block_count: u64,
         is_stock_low: bool,
     ) {
@@ -393,7 +392,7 @@ impl Committee {
         ] {
             if let Some(epoch) = epoch {
                 let new_count = count.min(window.saturating_sub(epoch.count_running_batches()));
-                epoch.start_batches(context, liveness, new_count);
+                epoch.start_batches(context, new_count);
                 count -= new_count;
             }
         }

@@ -5,7 +5,6 @@ mod batch_run;
 mod committee;
 mod epoch;
 mod guests;
-mod kings;
 mod ledger_probes;
 mod pacer;
 mod plan_schedule;
@@ -236,7 +235,7 @@ impl Coordinator {
                 || self.committee.count_finished_blocks() >= pool_size);
         let is_stock_low = !assessment.is_redundant || block_count < pool_size / 3;
         self.committee
-            .start_batches(context, liveness, assessment.missing_block_count, is_stock_low);
+            .start_batches(context, assessment.missing_block_count, is_stock_low);
 
         let offer = match signers.is_quorum() {
             true => Offer {

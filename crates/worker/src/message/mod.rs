@@ -253,31 +253,13 @@ pub struct EpochPlan {
     pub batch_block_count: u32,
 }
 
-/// The batches that a coordinator has started in one epoch.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct StartedBatches {
-    /// Their number.
-    pub count: u64,
-    /// The kings of the last ones, in order. They include every batch that some seat may not have started.
-    pub kings: Vec<u8>,
-}
-
-impl StartedBatches {
-    /// Returns the king of the batch `index`, if that is listed.
-    pub fn get_king(&self, index: u64) -> Option<u8> {
-        let first_index = self.count.checked_sub(self.kings.len() as u64)?;
-        let offset = usize::try_from(index.checked_sub(first_index)?).ok()?;
-        self.kings.get(offset).copied()
-    }
-}
-
 /// Preprocessing traffic. Each message repeats the plan, so any of them can arrive first.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Generation {
     /// The epoch's parameters.
     pub plan: Arc<EpochPlan>,
-    /// The newest list that the sender knows.
-    pub batches: StartedBatches,
+    /// The number of batches that the coordinator has started.
+    pub batch_count: u64,
     /// A message of the generator; empty if the coordinator only starts batches, or if a guest
     /// acknowledges a member's first message.
     pub payload: Bytes,
@@ -289,7 +271,7 @@ impl fmt::Debug for Generation {
             formatter,
             "Generation({:?}, {} batches, {} bytes)",
             self.plan.epoch,
-            self.batches.count,
+            self.batch_count,
             self.payload.len()
         )
     }
