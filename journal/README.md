@@ -44,6 +44,8 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Evicting slow members](worker-slow-members.md)
 - [Keeping a group in stock](worker-stock.md)
 - [The workers on a processor without AVX-512](workers-without-avx512.md)
+- [The workers against 1ae7cd0, on one machine](workers-against-1ae7cd0.md)
+- [Kings for the members with spare capacity](king-balancing.md), built and not in the product
 - [Generation in tiles, with fused kernels](generation-tiles.md)
 - [Fewer bytes for the same workload](mpc-bytes.md)
 - [Review of generation against cheating workers](mpc-cheating-review-generation.md)

@@ -65,3 +65,17 @@ average was 0 before the first run. Every verdict of both was checked, and all o
 | 3 | 141.4 | 10.1 | 14.0 |
 
 With its ledger and 60 agents, which MP-SPDZ has no counterpart of, Bulwark took 28 to 31 ms at that low rate. MP-SPDZ sent 2.64 MB per job, and Bulwark 2.83.
+
+## With batches
+
+MP-SPDZ e2974ea0 with the same setting, built with clang, and the program written once more. The same commands ran alternately on four cores of a Zen 5 with a load average of 75 to 260, in two series.
+Every verdict of both was checked. All of Bulwark's jobs were on time, except in the second run of c08a0c6a, where 67% were.
+
+| CPU-ms per job | Run 1 | 2 | 3 | MB per job |
+|---|---|---|---|---|
+| MP-SPDZ | 147.7 | 156.7 | 147.8 | 2.91 |
+| Bulwark's five workers at 14a5e2de | 9.9 | 9.6 | 9.5 | 2.81 |
+| MP-SPDZ | 186.2 | 160.8 | 171.9 | 2.91 |
+| Bulwark's five workers at c08a0c6a | 8.6 | 11.6 | 9.1 | 2.81 |
+
+The ratio is 14 to 22. This program compares at 60 bits throughout, except for the threshold, which may be why it sends more than the last one. With its ledger and agents, Bulwark took 27 to 31 ms, and 48 in that run.

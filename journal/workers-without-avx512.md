@@ -30,7 +30,7 @@ All changes together, on the idle machine with 16 groups and all banks, in three
 | The workers' CPU-ms there | 13.08, 11.78 and 11.71 | 9.85, 10.15 and 10.29 |
 | The same at 400/s | 14.38, 13.25 and 13.60 | 10.90, 11.28 and 11.11 |
 
-We needed 9 at capacity, and have not reached it. `ring`'s own gain was not measured apart, and 84ea3f28 was not profiled there.
+We needed 9 at capacity, and have not reached it. [A later series](workers-against-1ae7cd0.md) has `ring`'s own gain, which is 0.7 CPU-ms, and a profile.
 
 The cost with AVX-512 is unchanged. **Costs:** a second library for AES-GCM, which a test compares with the first, and two more `unsafe` calls into functions that need a detected feature.
 

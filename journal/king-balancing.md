@@ -1,0 +1,48 @@
+# Kings for the members with spare capacity
+
+**Built, and not in the product.** It gains only in a model so far, and was not run on separate machines. The prototype is the commit
+"Let a member whose batches lag skip its turn as king"; its variables `LAG=1 SKIP=7` select the best values below.
+
+**Problem.** Every seat does the same share of generation, so a group runs at the rate of its slowest machine. In four runs on one-core machines ([the slice](slice-runs.md) and
+[400 workers](full-scale-runs.md)), we divided each worker's CPU time by the bytes that it sent. A group's highest value was on average 1.18 to 1.27 times its mean. That overstates the difference
+where a member had lost its seat, or was the coordinator, which evaluates nothing. Under overload, a shard of 20 groups also had up to 6 or 9 guests, each of which loads another group's member by half.
+
+A king moves 1,158 field elements for a block, and another seat 235 or 344. So a member that is never king has 63% of the mean traffic, and the others have 109%.
+
+## Options
+
+| Signal | Decision |
+|---|---|
+| The worker's utilization | Rejected on paper. Behind a tunnel on its core, a saturated machine's worker uses a fifth of it, and a full link does not show at all. |
+| The fewest unfinished batches as king | Rejected on paper. A slow seat is in every ring, so it delays all kings' batches. |
+| The kings' waits for each seat | Not built. It needs more data in heartbeats. |
+| **The batches that each member has confirmed** | Built. The queue forms at the busiest member, so it confirms last, and the coordinator already has these counts. |
+
+Members take turns, and one that is behind most others skips its turn. It skips a bounded number, since only a king sees which seats are late. Each generation message lists the kings of the
+unfinished batches, so any message can still arrive first. The rank tests already cover every king.
+
+## Measurements
+
+`group_model --rate 80 --row-count 16 --duration 20 --round-trip-ms 2 --write-us 300 --byte-ns 24 --cost-factor F`, one run each, in a development build on a busy host. The cells are
+jobs/s times MB for each job, which discounts the jobs that the initial stock served.
+
+| MB/s, if one member's traffic costs F times as much | F = 1 | 1.25 | 1.6 |
+|---|---|---|---|
+| Plain turns | 169 | 139 | 122 |
+| Skip at a lag of two batches, at most 3 times | 158 | 154 | 136 |
+| At a lag of one, at most 3 times | 168 | 156 | 140 |
+| **At a lag of one, at most 7 times** | 173 | 161 | 147 |
+
+I expected a lag of one batch to be noise, and two to be better. In an earlier series of 8 s, with half the cost for a byte and F = 1.5, the second and third rows gained -3% and 7%.
+
+With equal cores it changes nothing measurable. In the runs of [workers-against-1ae7cd0.md](workers-against-1ae7cd0.md), 16 groups finished 1,314, 1,823 and 1,830 checks/s with it, and 1,298, 1,779 and 1,775 without.
+One group finished 563, 643 and 605, against 450, 628 and 605.
+
+## What remains
+
+With the last row's values, the tests of the workers and the generator pass, and the simulator's suite ran twice, with one failure each time:
+
+- Before [the scheduler's last change](admission-recovery.md), `overload_of_faster_ledger_links_is_refused` refused five checks of a bank within its share. It passes on 52bc61ae with this change.
+- On 52bc61ae, `lossier_members_of_a_lossy_network_are_replaced_and_return`, which expects a known failure, failed in another way: a member with 5% loss kept a seat. Less work may hide such a member. Neither cause was investigated.
+
+It has no test of the gain with a slower member, no run on separate machines and no review. Moving a lagging member to the start of each ring would lower its traffic further, to 51%.
