@@ -186,6 +186,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Review of the tests that changed with batches](review-test-successors.md)
 - [The independent promise check](promise-check.md)
 - [The promise check after added shards, rotations and inputs without the leader](promise-check-growth-and-rotation.md)
+- [The promise check after batches, holds, declared recoveries and shard removal](promise-check-batches-and-holds.md)
 - [The promise check after separate inputs, several agents, credits and seed tables](promise-check-inputs-and-agents.md)
 - [The promise check after slow members, exclusion and P11](promise-check-networks-and-books.md)
 - [Review of inputs, receipts, budgets and planned leases](input-review.md)
