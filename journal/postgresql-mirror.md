@@ -117,4 +117,5 @@ The options below were measured as the CPU time of a version 15 server for 2 mil
 | Four such connections | 0.54 to 0.63 s | Four times that | The same |
 
 A profile of the backend has 14% in waking its reader, once for each 8 kB. With a minimal client that sleeps for 250 µs whenever its socket is empty, the backend's median in six alternating runs fell from 1.19 to 1.04 s.
-For the agent that is one line, `on_thread_park` in the snapshot's runtime. It has not been timed end to end.
+For the agent that is one line, `on_thread_park` in the snapshot's runtime. Commit d1e77d9c has it. On a third idle host, four loads on version 15 took 12.0 to 12.9 s without it and 11.9 to 12.4 s with it, so it was removed.
+Their p99 was 9.4 to 9.9 ms, with 0.12 to 0.15 database cores.

@@ -22,7 +22,7 @@ use super::{
     health::HealthyHost,
     layout::{Layout, resolve_relations},
     table_names,
-    timing::{RECEIVE_DELAY, SNAPSHOT_TIMEOUT},
+    timing::SNAPSHOT_TIMEOUT,
     units::check_units,
 };
 use crate::{Book, BookRules, config::PostgresqlMode};
@@ -69,7 +69,6 @@ pub async fn load_snapshot(
         }
         let result = tokio::runtime::Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(|| std::thread::sleep(RECEIVE_DELAY))
             .build()
             .map(|runtime| {
                 runtime.block_on(async {

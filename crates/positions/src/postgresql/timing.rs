@@ -24,9 +24,6 @@ pub const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The `statement_timeout` of a snapshot.
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
-/// A snapshot lets its socket fill for this long before it waits for data. Otherwise a local server wakes it for each
-/// 8 kB, which takes a seventh of that server's time (journal/postgresql-mirror.md).
-pub const RECEIVE_DELAY: Duration = Duration::from_micros(250);
 /// A server that is silent for this long after `statement_timeout` has not applied it.
 pub const RESPONSE_MARGIN: Duration = Duration::from_millis(500);
 /// The least time between a failure and the next attempt.
