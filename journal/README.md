@@ -174,6 +174,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [The whole cluster on one machine](one-machine.md)
 - [Carrying the peak with all banks](peak-with-all-banks.md)
 - [From one group to 400 machines](scale-400-machines.md)
+- [The figures before batches](figures-before-batches.md)
 - [The wide-area series](wide-area-series.md)
 
 ## Model reviews and independent checks

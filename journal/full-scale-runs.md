@@ -57,3 +57,35 @@ The same cluster at 1,100 checks/s for 30 minutes: 1,981,208 checks. Anonymous r
 Agents and replicas are level after five minutes, and so are the open files. From minute 2 to minute 20 no check was refused, late or incomplete. In the last ten minutes one agents' machine slowed down:
 its five banks were the last of 45,000 of the 92,000 slow checks, and the only ones that were ever missing, from 2,549 verdicts. In that period 149,000 checks were refused and 2,166 expired, the latter in three episodes of up to 4 s.
 Some workers rose to 470 MiB then, and fell back to 200 in between, which is why we do not take it for a leak.
+
+## Small checks at an MTU of 1,500
+
+Four groups of one-core workers, 500 checks/s offered, and the goodput of the last 10 s. Each pair of rows alternated on its own machines.
+
+| Build | Checks/s |
+|---|---|
+| 1ae7cd0 | 200, 228, 280 |
+| 14a5e2de | 211, 200, 216 |
+| 14a5e2de | 350, 356, 365 |
+| The same, with the workers under `SCHED_BATCH` | 289, 334, 299 |
+
+The target was 1.4 times 1ae7cd0, and we have 0.9. On two sampled workers the tunnel had 33 to 40% of the core, the hypervisor 17%, and the worker 17 to 18%. The bytes did not change, so cheaper arithmetic gains nothing here.
+`SCHED_BATCH` had doubled the rate in an emulation, and loses 6 to 18% on these machines. [King balancing](king-balancing.md) was the other attempt.
+
+## The last series
+
+Commit c08a0c6a has [the scheduler's fix](admission-recovery.md). `docs/performance.md` has the method and the ranges. Both clusters were far more contended than the first ones, so **the fix's own gain on separate machines is not known**.
+
+| 400 workers, in the order of the runs | Goodput, and in the last 10 s | p50 / p99 at 2,000/s and 20 ms |
+|---|---|---|
+| 1ae7cd0 | 2,254 and 2,129; 2,011 and 1,628; 2,107 and 1,928 | 804 / 1,816; 685 / 1,270; 814 / 2,188 |
+| c08a0c6a | 6,895 and 7,364; 6,334 and 7,090; 4,555 and 5,369 | 427 / 1,076; 439 / 1,342; 411 / 1,087 |
+
+The first overload of c08a0c6a did not start, since the copy of the files overran its start time. Its replacement is the third figure, and ran after the latency runs. In the first two the stock fell to a third or less, so generation bounded them.
+In the third it stayed nearly full, and 131 verdicts lacked a bank. One bank's agent cannot be left out while it still answers, so the slowest of 24 machines sets the pace.
+
+On the slice, the banks of two of the six agent machines were the last of 98% of the slow checks. A cold overload there had 1,130, 112, 171, 341, 727, 1,058, 1,483 and 2,354 checks on time in its first seconds.
+With one agent for each bank and 850 checks/s at 20 ms, it refused two thirds from the start. After all connections were dropped in second 10, it admitted 88, 22, 15, 48, 42, 131, 157, 218 and 296 checks a second, and 811 only in second 26.
+So the model's recovery within 2 s does not carry over to a shard with a slow agent. The growth of about 1.3 times a second suggests that the window still follows the throughput that it has itself limited.
+
+Not run on separate machines: pauses, the shipped query budget, and the loss of a group.

@@ -106,7 +106,7 @@ Still open: admission has no rate of results in the first second of a cold overl
 
 ## On an idle VM, against a3fc69a
 
-3077482 and a3fc69a, alternately, three runs each on 32 cores, without link-time optimization. [The table](../docs/performance.md#one-machine) has the ranges.
+3077482 and a3fc69a, alternately, three runs each on 32 cores, without link-time optimization. [The table](figures-before-batches.md#one-machine) has the ranges.
 The burst is never refused, and at light load CPU per job is unchanged. 80 groups at 2,000 jobs/s (39,713 jobs) exceed this VM in both builds:
 
 | Build | On time | Late | Expired | Refused in seconds 0, 1, 2 and 3 | Slowest 202 | CPU-ms: workers, agents, ledger |

@@ -101,6 +101,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [LOSS24: after a restore, every check gets 422 while one bank is down](restore-revives-deleted-policy.md)
 - [A restore put a policy version in force that no bank had approved](restore-skips-policy-approval.md)
 - [A removed bank could not return with its backup](returning-bank-backup-refused.md)
+- [A recovery announced a rollback from too late a time](rollback-announced-too-late.md)
 - [The backup that a rotation asks for could not restore the agent](root-secret-backup-unusable.md)
 - [A replica never recovered at round trips above 100 ms (RESULT31)](round-trip-above-skew-bound-blocks-recovery.md)
 - [A second forced recovery hid the loss of the first](second-recovery-hides-loss.md)
@@ -130,6 +131,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A query with `LIMIT 1` or `max()` approved debtors](limit-or-max-drops-loans.md)
 - [With a `UNION`, a lock on any partition caused an outage](locked-partition-causes-outage.md)
 - [The limit on lookups refused an honest desk while connections were idle](lookup-limit-refuses-busy-desk.md)
+- [Each snapshot stopped the submissions on a slow disk](lookups-wait-for-manifest.md)
 - [A search in the text of a number hid debt](number-text-search-hides-debt.md)
 - [The aliases t1 and t2 hid a debt](numbered-alias-hides-debt.md)
 - [A numeric column that was compared as text hid the debt of IDs with leading zeros](numeric-column-as-text-hides-debt.md)
@@ -382,7 +384,6 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [LOSS7: a rebuilt replica declared itself corrupt](pruned-gap-destroys-survivor.md)
 - [LOSS3: one replica on another shard's directory overwrote all five](replica-accepts-foreign-data.md)
 - [An agent stopped answering for one shard](seen-entry-lock-stops-agent.md)
-- [Each snapshot stopped the submissions on a slow disk](lookups-wait-for-manifest.md)
 - [The correction of a leader's clock moved ledger time](slewed-leader-moves-ledger-time.md)
 - [A leader that had missed a revision deleted jobs](stale-leader-deletes-retained-jobs.md)
 - [LOSS16: clients never found the leader of a recovered shard](stale-leader-hint.md)
