@@ -1,20 +1,24 @@
-"""Saves released clusters with an added shard, with recoveries, and with a declared ID format.
+"""Saves released clusters with an added shard, a removed shard, a recovery, and holds.
 
 README.md in this directory has the command and describes the output.
 """
 
 import json
+import os
 import re
 import shutil
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from create_cluster import (
+    APPLICATION,
+    CLOCK_OFFSET_DAYS,
+    CSV_HEADER,
     Cluster,
     Webhook,
     apply_arguments,
@@ -25,7 +29,7 @@ from create_cluster import (
 )
 
 REPLICAS = [f"ledger-0-{index}" for index in range(5)]
-ID_FORMAT = '[settings]\nborrower_id_format = { pattern = "[0-9]{3}-?[0-9]{2}-?[0-9]{4}" }\n'
+ID_SCHEMES = '[settings.borrower_id_schemes]\nperson = { templates = ["9{9}", "999-99-9999"] }\n'
 FORMATTED_QUERY_COUNTS = {"078-05-1120": 5, "219099999": 2, "001-01-0001": 1}
 Answers = dict[str, Any]
 
@@ -38,17 +42,6 @@ def run_cluster(binary: Path, directory: Path, jobs: list[Any], *options: str) -
         yield cluster
     finally:
         cluster.stop()
-
-
-@contextmanager
-def run_nodes(cluster: Cluster, names: list[str]) -> Iterator[None]:
-    with ExitStack() as stack:
-        for name in names:
-            command = [str(cluster.binary), "node", "--config", f"{name}/node.toml"]
-            process = subprocess.Popen(command, cwd=cluster.directory, stderr=subprocess.DEVNULL)
-            stack.enter_context(process)
-            stack.callback(process.terminate)
-        yield
 
 
 def run_checks(cluster: Cluster, prefix: str, count: int) -> None:
@@ -79,6 +72,44 @@ def add_shard(cluster: Cluster) -> None:
         cluster.run_command(f"ledger init --config ledger-1-{index}/node.toml")
 
 
+def publish_with_status(cluster: Cluster, arguments: str) -> None:
+    """Repeats an authority command until the cluster's status satisfies it, and installs it."""
+
+    def try_publish() -> bool:
+        status = cluster.call_agent("bank-00", "/v1/cluster")
+        (cluster.directory / "status.json").write_text(json.dumps(status))
+        try:
+            cluster.publish_revision(f"{arguments} --status status.json")
+        except subprocess.CalledProcessError:
+            time.sleep(1)
+            return False
+        return True
+
+    wait_until(f"{arguments} is accepted", try_publish)
+
+
+def place_holds(cluster: Cluster) -> Answers:
+    """Leaves a hold of bank-02 in each state, and returns each one's borrower."""
+    holds: Answers = {}
+    for index, name in enumerate(["approved", "declined", "deleted", "funded", "joint", "booked"]):
+        fields: Answers = {"contributors": None, "hold": {"id": name, "ttl_seconds": 180 * 86_400}}
+        for amount_cents in [2_000_000, 2_500_000] if name == "funded" else [2_500_000]:
+            fields["application"] = APPLICATION | {"requested_amount_cents": amount_cents}
+            if name == "declined":
+                fields["application"] = APPLICATION | {"monthly_payment_cents": 600_000}
+            if name == "joint":
+                fields["co_borrower_ids"] = ["500-00-0099"]
+            key, borrower = f"hold {name} {amount_cents}", f"500-00-000{index + 1}"
+            job = cluster.submit_check(key, borrower, "bank-02", timeout_ms=20_000, **fields)
+            cluster.finish_job(job)
+            assert job["document"]["verdict"]["approved"] == (name != "declined"), job
+        holds[name] = {"borrower_id": borrower}
+    cluster.call_agent("bank-02", "/v1/holds/deleted", method="DELETE")
+    for name in ["funded", "joint", "booked"]:
+        cluster.call_agent("bank-02", f"/v1/holds/{name}/fund", {"loan_id": f"L-{name}"})
+    return holds
+
+
 def create_grown_cluster(binary: Path, directory: Path) -> Answers:
     jobs: list[Any] = []
     with run_cluster(binary, directory, jobs) as cluster:
@@ -86,67 +117,55 @@ def create_grown_cluster(binary: Path, directory: Path) -> Answers:
     cluster.run_command("ledger backup --config ledger-0-0/node.toml --output ../backup")
     add_shard(cluster)
     with run_cluster(binary, directory, jobs) as cluster:
-        wait_until(
-            "shard 0 forwards keys",
-            lambda: cluster.call_agent("bank-00", "/v1/cluster")["shards"]["0"]["forwardings"],
-        )
+        publish_with_status(cluster, "rebalance")
         run_checks(cluster, "after-growth", 24)
         shards = cluster.call_agent("bank-00", "/v1/cluster")["shards"]
         assert shards["1"]["totals"]["succeeded_count"] > 0
-        return record_answers(cluster, {}) | {"forwardings": shards["0"]["forwardings"]}
+        time.sleep(6)
+        return record_answers(cluster, {})
+
+
+def create_shrunk_cluster(binary: Path, directory: Path) -> Answers:
+    with run_cluster(binary, directory, [], "--shards", "2") as cluster:
+        run_checks(cluster, "before-removal", 24)
+        time.sleep(6)
+        cluster.webhook.status = 503
+        run_checks(cluster, "undelivered", 8)
+        publish_with_status(cluster, "retire-shard 1")
+        publish_with_status(cluster, "remove-shard 1")
+        run_checks(cluster, "after-removal", 6)
+        return record_answers(cluster, {})
 
 
 def create_recovered_cluster(binary: Path, directory: Path) -> Answers:
     jobs: list[Any] = []
     lost_jobs: list[Any] = []
-    with run_cluster(binary, directory, jobs) as cluster:
+    with run_cluster(binary, directory, jobs, "--archives") as cluster:
         run_checks(cluster, "before-backup", 6)
-    cluster.run_command("ledger backup --config ledger-0-0/node.toml --output ../backup")
+        time.sleep(6)
+        cluster.run_command("ledger backup --config archive-0-0/node.toml --output ../backup")
     with run_cluster(binary, directory, lost_jobs) as cluster:
         run_checks(cluster, "lost", 4)
-    for name in REPLICAS:
+    cluster.run_command("ledger backup --config ledger-0-0/node.toml --output ../backup-abandoned")
+    for name in REPLICAS[:3]:
         shutil.rmtree(directory / name / "data")
-        options = f"--config {name}/node.toml --backup ../backup --accept-data-loss"
-        cluster.run_command(f"ledger restore {options}")
+        (directory / name / "data").mkdir()
+        options = f"--config {name}/node.toml --backup ../backup --output {name}.json"
+        cluster.run_command(f"ledger consent {options} --accept-data-loss")
+    consents = " ".join(f"{name}.json" for name in REPLICAS[:3])
+    cluster.publish_revision(f"recover-shard 0 {consents} --key-set bank-00/data/jwks.json")
+    for name in REPLICAS[:3]:
+        cluster.run_command(f"ledger restore --config {name}/node.toml --backup ../backup")
     with run_cluster(binary, directory, jobs) as cluster:
-        run_checks(cluster, "after-restore", 6)
-
-    # Two intact logs and an empty one recover, and the other two replicas return empty.
-    for name in REPLICAS[2:]:
-        shutil.rmtree(directory / name / "data")
-    with run_nodes(cluster, REPLICAS[:3]):
-        time.sleep(12)
-        for name in REPLICAS[:3]:
-            options = f"--config {name}/node.toml --accept-data-loss"
-            cluster.run_command(f"ledger force-recovery {options}")
-        time.sleep(15)
-        with run_nodes(cluster, REPLICAS[3:]):
-            time.sleep(8)
-    with run_cluster(binary, directory, jobs) as cluster:
-        run_checks(cluster, "after-forced-recovery", 6)
+        run_checks(cluster, "after-recovery", 6)
+        time.sleep(6)
         return record_answers(cluster, {}) | {"lost_jobs": lost_jobs}
 
 
-def create_abandoned_cluster(binary: Path, directory: Path) -> Answers:
-    jobs: list[Any] = []
-    for backup in ["kept", "abandoned", "current"]:
-        for name in REPLICAS if backup == "current" else []:
-            shutil.rmtree(directory / name / "data")
-            options = f"--config {name}/node.toml --backup backup-kept --accept-data-loss"
-            subprocess.run(
-                [binary, "ledger", "restore", *options.split()], cwd=directory, check=True
-            )
-        with run_cluster(binary, directory, [] if backup == "abandoned" else jobs) as cluster:
-            run_checks(cluster, backup, 2)
-            answers = record_answers(cluster, {})
-        cluster.run_command(f"ledger backup --config ledger-0-0/node.toml --output backup-{backup}")
-    return answers
-
-
-def create_formatted_cluster(binary: Path, directory: Path) -> Answers:
+def create_held_cluster(binary: Path, directory: Path) -> Answers:
     settings = directory.with_name("settings.toml")
-    settings.write_text(ID_FORMAT + "require_consortium_wide = false\n")
-    options = ["--agents-per-bank", "2", "--settings", str(settings)]
+    settings.write_text(f"[settings]\nrequire_consortium_wide = false\n{ID_SCHEMES}")
+    options = ["--shards", "2", "--agents-per-bank", "2", "--settings", str(settings)]
     Cluster(binary, directory, Webhook(), *options).stop()
     rows = "".join(f"{borrower},90000000,0,400000\n" for borrower in FORMATTED_QUERY_COUNTS)
     other_rows = "457-55-5462,100000,0,1000\n"
@@ -155,16 +174,31 @@ def create_formatted_cluster(binary: Path, directory: Path) -> Answers:
         for borrower, query_count in FORMATTED_QUERY_COUNTS.items():
             for index in range(query_count):
                 cluster.finish_job(cluster.submit_check(f"budget {borrower} {index}", borrower))
-        return record_answers(cluster, FORMATTED_QUERY_COUNTS)
+        holds = place_holds(cluster)
+        time.sleep(2)
+        rows = f"L-1,{other_rows}L-booked,{holds['booked']['borrower_id']},2500000,0,48000\n"
+        exported_at = time.time() - CLOCK_OFFSET_DAYS * 86_400
+        for book in directory.glob("bank-02*/positions.csv"):
+            next_book = book.with_name("next.csv")
+            next_book.write_text(f"loan_id,{CSV_HEADER}{rows}")
+            os.utime(next_book, (exported_at, exported_at))
+            next_book.rename(book)
+
+        def list_holds() -> Any:
+            return cluster.call_agent("bank-02", "/v1/holds")["holds"]
+
+        wait_until("the book has replaced its hold", lambda: len(list_holds()) == 3)
+        time.sleep(6)
+        return record_answers(cluster, FORMATTED_QUERY_COUNTS) | {"holds": list_holds()}
 
 
 def main() -> None:
     binary, output_directory = apply_arguments(__doc__)
     creators: dict[str, Callable[[Path, Path], Answers]] = {
         "grown": create_grown_cluster,
+        "shrunk": create_shrunk_cluster,
         "recovered": create_recovered_cluster,
-        "abandoned": create_abandoned_cluster,
-        "formatted": create_formatted_cluster,
+        "held": create_held_cluster,
     }
     for name, create_cluster in creators.items():
         if (output_directory / name).exists():

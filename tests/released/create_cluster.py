@@ -91,17 +91,19 @@ class Cluster:
         self.binary, self.directory, self.webhook = binary, directory, webhook
         self.jobs: list[dict[str, Any]] = []
 
-    def call_agent(self, bank: str, path: str, body: object = None, key: str = "") -> Any:
+    def call_agent(
+        self, bank: str, path: str, body: object = None, key: str = "", method: str = "GET"
+    ) -> Any:
         entry = self.manifest["banks"][BANKS.index(bank)]
         connection = HTTPConnection(entry["url"].removeprefix("http://"))
         headers = {"Authorization": f"Bearer {entry['api_token']}", "Idempotency-Key": key}
         if body is None:
-            connection.request("GET", path, headers=headers)
+            connection.request(method, path, headers=headers)
         else:
             connection.request("POST", path, json.dumps(body), headers)
         response = connection.getresponse()
         assert response.status < 300, (path, key, response.read())
-        return json.load(response)
+        return None if response.status == 204 else json.load(response)
 
     def submit_check(self, key: str, borrower: str, bank: str = "bank-00", **fields: Any) -> Any:
         request = {"borrower_id": borrower, "contributors": BANKS[1:], "application": APPLICATION}
@@ -131,8 +133,10 @@ class Cluster:
     def publish_revision(self, arguments: str) -> None:
         """Runs `bulwark authority ARGUMENTS`, and installs the revision at every process."""
         self.run_command(f"authority {arguments} --directory authority")
-        names = " ".join(path.parent.name for path in self.directory.glob("*/node.toml"))
-        self.run_command(f"install --bundle authority/public {names}")
+        names = [path.parent.name for path in self.directory.glob("*/node.toml")]
+        if arguments.startswith("remove-shard 1"):
+            names = [name for name in names if "-1-" not in name]
+        self.run_command(f"install --bundle authority/public {' '.join(names)}")
         time.sleep(4)
 
     def run_each_outcome(self, prefix: str) -> None:

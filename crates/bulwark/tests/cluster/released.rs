@@ -1,6 +1,7 @@
 //! The cluster directory that each release wrote, under this build. See `tests/released/README.md`.
 
 mod check_upgrade;
+mod holds;
 
 use std::{
     collections::BTreeMap,
@@ -32,7 +33,7 @@ use crate::support::{
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
-const RELEASES: [&str; 4] = ["a3fc69a", "1cbca2c", "b509b2b", "1ae7cd0"];
+const RELEASES: [&str; 5] = ["a3fc69a", "1cbca2c", "b509b2b", "1ae7cd0", "28eb9ef9"];
 
 /// What the released binary answered.
 #[derive(Deserialize)]
@@ -41,6 +42,9 @@ struct Answers {
     jwks: Jwks,
     accounts: BTreeMap<BankId, Value>,
     budgets: Vec<ReleasedBudget>,
+    /// The listing of `bank-02`.
+    #[serde(default)]
+    holds: Vec<Value>,
 }
 
 #[derive(Deserialize)]
@@ -182,6 +186,13 @@ async fn released_clusters_with_an_added_shard_or_recoveries_open_whole() {
 }
 
 #[tokio::test]
+async fn released_clusters_with_a_record_of_changes_open_whole() {
+    for name in ["grown", "shrunk", "recovered", "held"] {
+        check_released_jobs(&format!("28eb9ef9/{name}")).await;
+    }
+}
+
+#[tokio::test]
 async fn a_released_store_that_ends_in_a_redelivery_opens_whole() {
     for fixture in ["1cbca2c/redelivered", "b509b2b/redelivered"] {
         check_released_jobs(fixture).await;
@@ -229,9 +240,17 @@ async fn a_shard_that_a_release_has_set_aside_is_reinstated() {
 
 const BACKUP_COMMAND: &str = "ledger backup --config cluster/ledger-0-0/node.toml --output backup";
 
-async fn adopt_fixture(release: &str) -> (Workspace, Answers) {
+/// Unpacks the fixture, and adopts it if its release had no cluster record.
+async fn extract_with_record(release: &str) -> (Workspace, Answers) {
     let (workspace, answers) = extract_fixture(release).await;
-    run_successfully(&workspace, "authority adopt --directory cluster/authority").await;
+    if !release.starts_with("28eb9ef9") {
+        run_successfully(&workspace, "authority adopt --directory cluster/authority").await;
+    }
+    (workspace, answers)
+}
+
+async fn adopt_fixture(release: &str) -> (Workspace, Answers) {
+    let (workspace, answers) = extract_with_record(release).await;
     // The certificates of a fixture may have expired.
     run_successfully(&workspace, "authority renew --directory cluster/authority").await;
     let names = [0, 1, 2, 3, 4]
@@ -326,7 +345,7 @@ async fn released_ledger_data_is_refused_in_another_cluster() {
 
 #[tokio::test]
 async fn a_released_backup_is_restored_whole() {
-    for release in ["b509b2b", "1ae7cd0"] {
+    for release in ["b509b2b", "1ae7cd0", "28eb9ef9"] {
         let (workspace, answers) = adopt_fixture(release).await;
         restore_replicas(&workspace).await;
         let (up, _webhook) = start_fixture(&workspace).await;
@@ -392,7 +411,10 @@ async fn check_cluster_jobs(workspace: Workspace, answers: Answers) {
     for job in &answers.jobs {
         check_job(&up, job, &answers.jwks).await;
     }
-    let new_document = up.desk.run_check("new", &build_request("b-new")).await;
+    let new_document = up
+        .desk
+        .run_check("new", &build_request("123-45-6789"))
+        .await;
     assert_approved(&new_document, &answers.jwks);
 
     // An empty replica gets the released entries from a peer, and the others read both versions.
@@ -431,7 +453,9 @@ async fn released_budgets_and_audit_digests_match() {
 
 #[tokio::test]
 async fn released_budgets_of_two_agents_under_an_id_format_match() {
-    check_released_budgets("1ae7cd0/formatted").await;
+    for fixture in ["1ae7cd0/formatted", "28eb9ef9/held"] {
+        check_released_budgets(fixture).await;
+    }
 }
 
 async fn check_released_budgets(release: &str) {
@@ -490,9 +514,8 @@ async fn released_authority_accepts_a_released_join_request() {
 }
 
 async fn check_released_authority(release: &str) {
-    let (workspace, _) = extract_fixture(release).await;
+    let (workspace, _) = extract_with_record(release).await;
     for arguments in [
-        "authority adopt --directory cluster/authority",
         "authority replace --directory cluster/authority replacement/requests/worker-1-0.json",
         "install --bundle cluster/authority/public replacement/worker-1-0 cluster/bank-00",
     ] {

@@ -4,19 +4,20 @@ use std::{fs, path::Path, process::Command};
 
 use bulwark_types::{ids::compute_sha256, keys::RootSecret};
 
-use super::{RELEASES, extract_fixture};
+use super::{RELEASES, extract_with_record};
 use crate::support::{Workspace, run_command, run_successfully};
 
 /// The certificates of a fixture have expired, unlike those of a running cluster.
 async fn extract_with_valid_certificates(release: &str) -> Workspace {
-    let (workspace, _) = extract_fixture(release).await;
-    run_successfully(&workspace, "authority adopt --directory cluster/authority").await;
+    let (workspace, _) = extract_with_record(release).await;
     for process in bulwark_deploy::LocalCluster::open(&workspace.join("cluster"))
         .unwrap()
         .get_manifest()
         .processes
     {
-        fs::remove_file(process.config_file.with_file_name("cluster-record.json")).unwrap();
+        if !release.starts_with("28eb9ef9") {
+            fs::remove_file(process.config_file.with_file_name("cluster-record.json")).unwrap();
+        }
     }
     workspace
 }
@@ -45,12 +46,15 @@ async fn assert_not_ready(workspace: &Path, process: &str, options: &str, expect
 
 #[tokio::test]
 async fn released_processes_are_ready_and_stay_unchanged() {
-    for release in RELEASES.into_iter().chain(["1ae7cd0/formatted"]) {
+    for release in RELEASES
+        .into_iter()
+        .chain(["1ae7cd0/formatted", "28eb9ef9/held"])
+    {
         let workspace = extract_with_valid_certificates(release).await;
         let archive = archive_cluster(&workspace);
         for process in ["bank-00", "bank-01", "worker-0-0", "ledger-0-0"] {
-            // Only the `up` of 1ae7cd0 has marked its books as those of a trial.
-            if process.starts_with("bank") && !release.starts_with("1ae7cd0") {
+            // Only from 1ae7cd0 on does `up` mark its books as those of a trial.
+            if process.starts_with("bank") && RELEASES[..3].contains(&release) {
                 assert_not_ready(&workspace, process, "", "not ready for the upgrade: book\n")
                     .await;
                 continue;
