@@ -23,8 +23,8 @@ use bulwark_types::{
 };
 use bytes::Bytes;
 
-const RELEASES: [&str; 4] = ["a3fc69a", "1cbca2c", "b509b2b", "1ae7cd0"];
-const GOLDEN_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-v5.golden");
+const RELEASES: [&str; 5] = ["a3fc69a", "1cbca2c", "b509b2b", "1ae7cd0", "28eb9ef9"];
+const GOLDEN_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-v6.golden");
 
 fn read_released_file(release: &str, name: &str) -> Vec<u8> {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
@@ -169,7 +169,7 @@ fn describe_newest_format() -> String {
 
     let mut encodings = BTreeMap::<String, Vec<u8>>::new();
     let mut record = |name: &str, bytes: Bytes| {
-        assert_eq!(bytes[0], 5);
+        assert_eq!(bytes[0], 6);
         encodings.entry(name.into()).or_default().extend(bytes);
     };
     for command in commands {
@@ -205,17 +205,17 @@ fn newest_format_is_unchanged() {
     assert_eq!(
         description,
         fs::read_to_string(GOLDEN_FILE).unwrap(),
-        "format version 5 has changed; if no release has written it, run this test with BULWARK_UPDATE_GOLDEN=1"
+        "format version 6 has changed; if no release has written it, run this test with BULWARK_UPDATE_GOLDEN=1"
     );
 }
 
 #[test]
 fn unknown_versions_are_not_taken_for_damage() {
     let mut bytes = build_terminal_entry(1).encode().to_vec();
-    bytes[0] = 6;
+    bytes[0] = 7;
     assert!(matches!(
         TerminalEntry::decode(&bytes),
-        Err(FormatError::UnsupportedVersion(6))
+        Err(FormatError::UnsupportedVersion(7))
     ));
     assert!(matches!(
         TerminalEntry::decode(&[]),

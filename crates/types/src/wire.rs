@@ -7,9 +7,9 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The oldest wire version that this build negotiates.
-pub const MIN_WIRE_VERSION: u8 = 6;
+pub const MIN_WIRE_VERSION: u8 = 7;
 /// The newest wire version that this build negotiates, and whose ledger rules it has.
-pub const WIRE_VERSION: u8 = 6;
+pub const WIRE_VERSION: u8 = 7;
 
 /// Bytes are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]

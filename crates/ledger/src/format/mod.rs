@@ -9,6 +9,7 @@ mod v2;
 mod v3;
 mod v4;
 mod v5;
+mod v6;
 
 use bulwark_consensus::AppliedEntry;
 use bulwark_types::wire::{self, WIRE_VERSION};
@@ -22,7 +23,7 @@ use crate::{
     state::{Event, LedgerState, Parameters},
 };
 
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 
 /// Bytes are not a value in a format of this build.
 #[derive(Debug, thiserror::Error)]
@@ -65,7 +66,7 @@ macro_rules! implement_codec {
         impl $name {
             /// Returns the stored form.
             pub fn encode(&self) -> Bytes {
-                encode_as::<v5::$name>(self)
+                encode_as::<v6::$name>(self)
             }
 
             /// Decodes the stored form of any format version.
@@ -78,6 +79,7 @@ macro_rules! implement_codec {
                     }
                     [4, body @ ..] => Ok(Self::from_stored(wire::decode::<v4::$name>(body)?)),
                     [5, body @ ..] => Ok(Self::from_stored(wire::decode::<v5::$name>(body)?)),
+                    [6, body @ ..] => Ok(Self::from_stored(wire::decode::<v6::$name>(body)?)),
                     [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
                 }
             }

@@ -1,4 +1,4 @@
-//! Format version 5, the newest. It can change until a release has written it.
+//! Format version 5, which commit 28eb9ef9 released. **The stored fields are frozen.**
 
 use bulwark_messages::{lease_api, ledger_api};
 use bulwark_types::{
@@ -7,11 +7,11 @@ use bulwark_types::{
 };
 use bytes::Bytes;
 
-use super::convert::{FromStored, ToStored, define_stored_types};
+use super::convert::{FromStored, define_stored_types};
 use crate::{command, state};
 
 define_stored_types! {
-    read_write;
+    read_only;
 
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };
