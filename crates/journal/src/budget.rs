@@ -48,6 +48,8 @@ pub struct BudgetKeys {
     pub former_keys: Vec<BucketKey>,
     /// Derived from the borrower's key without what a scheme can add to it or remove from it.
     pub reduced_key: BucketKey,
+    /// The other reduced keys that the borrower can have had, in an earlier release or as a free-form ID.
+    pub former_reduced_keys: Vec<BucketKey>,
     /// Identifies the schemes under which `key` was derived.
     pub format_hash: Option<u32>,
     /// Set for the budget of checks on the grid, of which this many take one unit.
@@ -60,7 +62,10 @@ impl BudgetKeys {
     pub fn select_grid_budget(mut self, multiplier: NonZeroU16) -> Self {
         // No earlier release has counted such a query.
         (self.spelled_keys, self.former_keys) = Default::default();
-        for key in (self.inherited_keys.iter_mut()).chain([&mut self.key, &mut self.reduced_key]) {
+        for key in (self.inherited_keys.iter_mut())
+            .chain(&mut self.former_reduced_keys)
+            .chain([&mut self.key, &mut self.reduced_key])
+        {
             key[size_of::<BankId>()] ^= 1;
         }
         self.grid_multiplier = Some(multiplier);
@@ -294,10 +299,13 @@ impl<T: Table> Budgets<'_, T> {
     fn load_budget(&mut self, keys: &BudgetKeys) -> Result<(Bucket, Vec<Charge>, Peak, Level)> {
         let (mut bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
         let lost_charges = (self.losses).add_to_bucket(Some(&keys.key), &mut bucket, self.limits);
-        let floor = (self.floor).raise_to(
-            peak.get_inherited_level(&keys.key),
-            self.limits.get_capacity(),
-        );
+        let capacity = self.limits.get_capacity();
+        let mut floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
+        for key in &keys.former_reduced_keys {
+            let mut former: Peak = self.read_or_default(key)?;
+            former.change_format(keys.format_hash);
+            floor = floor.raise_to(former.get_inherited_level(&keys.key), capacity);
+        }
         Ok((bucket, lost_charges, peak, floor))
     }
 

@@ -84,28 +84,27 @@ impl Book {
 
     /// Returns the sums over the loans that any of `borrower_ids` holds. A shared loan counts once.
     pub fn get_joint_position(&self, borrower_ids: &[&BorrowerId]) -> Position {
-        if borrower_ids.iter().any(|id| self.has_ambiguous_row(id)) {
+        if borrower_ids
+            .iter()
+            .any(|id| self.has_ambiguous_row(id.as_submitted()))
+        {
             return Position::UNUSABLE;
         }
         // The schemes may have changed since a request was parsed, and with them the key of its ID.
-        let parse_id = |id: &&BorrowerId| self.rules.id_schemes.parse_cell(id.as_submitted());
-        match borrower_ids
-            .iter()
-            .map(parse_id)
-            .collect::<Result<Vec<_>, _>>()
-        {
-            Ok(borrowers) => self.find_position(&borrowers).unwrap_or_default(),
-            Err(_) => Position::UNUSABLE,
+        let keys = (borrower_ids.iter()).map(|id| self.rules.id_schemes.find_key(id));
+        match keys.collect::<Option<Vec<_>>>() {
+            Some(borrowers) => self.find_position(&borrowers).unwrap_or_default(),
+            None => Position::UNUSABLE,
         }
     }
 
     /// Returns whether another borrower's row can be one of `borrower_id` that has lost zeros or digits.
-    fn has_ambiguous_row(&self, borrower_id: &BorrowerId) -> bool {
+    pub(crate) fn has_ambiguous_row(&self, borrower_id: &str) -> bool {
         !self.rules.has_exact_ids
             && (self
                 .rules
                 .id_schemes
-                .list_numeric_aliases(borrower_id.as_submitted())
+                .list_numeric_aliases(borrower_id)
                 .into_iter())
             .any(|alias| self.has_borrower(alias))
     }

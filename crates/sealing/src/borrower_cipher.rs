@@ -1,7 +1,7 @@
 //! A row's borrower passes through the leader, and exactly the asked banks may read it.
 //!
-//! The salt and the IDs are encrypted once, under a random key of the row. That key is wrapped for each
-//! bank with a pad: the keyed hash, under the two banks' static keys, of the row's fields and the ciphertext.
+//! The salt, the submitter's [`IdReading`] and the IDs are encrypted once, under a random key of the row. That key
+//! is wrapped for each bank with a pad: the keyed hash, under the two banks' static keys, of the row's fields and the ciphertext.
 //!
 //! Invariant: a bank accepts a borrower only from the row's submitter, and only for that row. Any other
 //! sender, row or ciphertext gives another pad, and so a plaintext that fails `borrower_commitment`. That check
@@ -12,7 +12,8 @@ use std::{array, collections::BTreeMap};
 use bulwark_mpc::SecretBuffer;
 use bulwark_types::{
     batch::{BatchHeader, BatchRow, EncryptedBorrower, WrappedKey},
-    ids::{BankId, Digest, PublicKey, compute_sha256},
+    borrower_id::IdReading,
+    ids::{BankId, Digest, PublicKey, compute_joined_sha256, compute_sha256},
     job::JobHeader,
     keys::{AgreementKey, RootSecret, convert_verifying_key},
     subject::BorrowerSalt,
@@ -31,6 +32,16 @@ use super::{
 const PADDING_STEP: usize = 64;
 
 type RowKey = [u8; 16];
+
+/// What a contributor reads of a row's borrower.
+pub struct BorrowerPlaintext {
+    /// Opens the row's `borrower_commitment`.
+    pub salt: BorrowerSalt,
+    /// How the submitter's schemes read `ids`.
+    pub reading: IdReading,
+    /// As they were submitted.
+    pub ids: Zeroizing<Vec<String>>,
+}
 
 /// This bank's part in a row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,8 +113,10 @@ impl BorrowerCipher {
         rng: &mut impl CryptoRng,
     ) -> (EncryptedBorrower, Vec<WrappedKey>) {
         let salt = self.secret.derive_request_key(header).derive_salt(hold_id);
+        let reading = (topology.settings.parse_applicants(borrower_ids))
+            .map_or(IdReading::default(), |ids| IdReading::new(&ids));
         let mut buffer = build_plaintext(
-            &salt.0,
+            &Zeroizing::new([&salt.0[..], &reading.0].concat()),
             borrower_ids.iter().map(String::as_str),
             PADDING_STEP,
         );
@@ -138,10 +151,10 @@ impl BorrowerCipher {
     ) -> Result<Zeroizing<Vec<String>>, DecryptError> {
         Ok(self
             .decrypt_with_salt(topology, header, row, borrower, key)?
-            .1)
+            .ids)
     }
 
-    /// Like [`Self::decrypt_borrowers`], and also returns the salt.
+    /// Like [`Self::decrypt_borrowers`], and also returns the salt and the submitter's reading.
     pub fn decrypt_with_salt(
         &mut self,
         topology: &Topology,
@@ -149,9 +162,10 @@ impl BorrowerCipher {
         row: &BatchRow,
         borrower: &EncryptedBorrower,
         key: &WrappedKey,
-    ) -> Result<(BorrowerSalt, Zeroizing<Vec<String>>), DecryptError> {
+    ) -> Result<BorrowerPlaintext, DecryptError> {
         const SALT_LENGTH: usize = size_of::<BorrowerSalt>();
-        if !(SALT_LENGTH..=EncryptedBorrower::MAX_LENGTH).contains(&borrower.0.len()) {
+        const PREFIX_LENGTH: usize = SALT_LENGTH + size_of::<IdReading>();
+        if !(PREFIX_LENGTH..=EncryptedBorrower::MAX_LENGTH).contains(&borrower.0.len()) {
             return Err(DecryptError::Invalid);
         }
         let envelope_digest = hash_envelope(&RowFields::from_row(header, row)?, &borrower.0);
@@ -159,14 +173,15 @@ impl BorrowerCipher {
             .ok_or(DecryptError::UnknownKey)?;
         let mut plaintext = derive_keystream(&row_key, borrower.0.len());
         apply_xor(&mut plaintext, &borrower.0);
-        let list = strip_padding(&plaintext[SALT_LENGTH..]);
-        if compute_sha256(&plaintext[..SALT_LENGTH + list.len()]) != row.borrower_commitment {
+        let list = strip_padding(&plaintext[PREFIX_LENGTH..]);
+        if compute_joined_sha256([&plaintext[..SALT_LENGTH], list]) != row.borrower_commitment {
             return Err(DecryptError::Invalid);
         }
-        Ok((
-            BorrowerSalt(array::from_fn(|index| plaintext[index])),
-            split_ids(list)?,
-        ))
+        Ok(BorrowerPlaintext {
+            salt: BorrowerSalt(array::from_fn(|index| plaintext[index])),
+            reading: IdReading(array::from_fn(|index| plaintext[SALT_LENGTH + index])),
+            ids: split_ids(list)?,
+        })
     }
 
     /// During a rotation, either bank can have used another key than the other's topology lists first.

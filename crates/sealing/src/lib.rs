@@ -26,7 +26,7 @@ mod tests;
 mod unsealer;
 
 pub use self::{
-    borrower_cipher::BorrowerCipher,
+    borrower_cipher::{BorrowerCipher, BorrowerPlaintext},
     evaluation::{
         Circuits, LeaseEvaluation, MemberContext, RoundMessage, RoundShares, RowError, RowState,
     },

@@ -46,7 +46,8 @@ pub struct EncryptedRequest(pub Bytes);
 
 impl EncryptedBorrower {
     /// The length with the longest IDs.
-    pub const MAX_LENGTH: usize = 32 + MAX_BORROWER_LIST_BYTES;
+    pub const MAX_LENGTH: usize =
+        32 + size_of::<crate::borrower_id::IdReading>() + MAX_BORROWER_LIST_BYTES;
 }
 
 impl WrappedKey {

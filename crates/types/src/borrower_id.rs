@@ -12,6 +12,7 @@ mod free_form;
 mod matcher;
 mod numeric_loss;
 mod placeholder;
+mod reading;
 mod repair;
 mod schemes;
 mod template;
@@ -29,6 +30,7 @@ pub use self::{
     free_form::build_free_form_key_text,
     matcher::{SchemeDeclaration, SchemeError},
     numeric_loss::is_rounded_number,
+    reading::IdReading,
     schemes::IdSchemes,
     template::TemplateError,
 };
@@ -56,7 +58,7 @@ pub enum BorrowerIdError {
     #[error("the ID is a number that ends in a decimal point; omit the point")]
     DecimalPoint,
     #[error(
-        "the ID matches no template of the consortium's borrower_id_schemes or borrower_id_format"
+        "the ID matches no template of the consortium's borrower_id_schemes or borrower_id_format; write it in full, with any leading zeros"
     )]
     NoTemplate,
     #[error(
@@ -75,17 +77,12 @@ pub struct BorrowerId {
     submitted: String,
     key: BorrowerKey,
     key_text: String,
+    field_text: String,
+    /// Whether `submitted` needed no repair.
+    is_exact: bool,
 }
 
 impl BorrowerId {
-    fn new(submitted: &str, key: BorrowerKey, key_text: &str) -> Self {
-        Self {
-            submitted: submitted.to_owned(),
-            key,
-            key_text: key_text.to_owned(),
-        }
-    }
-
     /// Returns the text of the request, which request digests cover.
     pub fn as_submitted(&self) -> &str {
         &self.submitted
@@ -99,6 +96,11 @@ impl BorrowerId {
     /// Returns the borrower's shortest spelling in lowercase, of which budgets and audit logs store a hash.
     pub fn as_key_text(&self) -> &str {
         &self.key_text
+    }
+
+    /// Returns the key text without the literals of its template. Other borrowers can have it too.
+    pub fn as_field_text(&self) -> &str {
+        &self.field_text
     }
 }
 
@@ -117,8 +119,21 @@ impl fmt::Debug for BorrowerId {
     }
 }
 
-/// Removes what one declaration can require and another ignore: punctuation, and the leading zeros of
-/// the first number. The query budget stores a hash of the result.
+/// Removes what one declaration can require and another ignore: punctuation, and each zero that precedes a
+/// digit. No change of templates or padding changes the result. The query budget stores a hash of it.
+pub fn reduce_field_text(field_text: &str) -> Zeroizing<String> {
+    let mut reduced = Zeroizing::new(String::with_capacity(field_text.len()));
+    for character in field_text.chars().filter(|c| !c.is_ascii_punctuation()) {
+        if character.is_ascii_digit() && reduced.ends_with('0') {
+            reduced.pop();
+        }
+        reduced.push(character);
+    }
+    reduced
+}
+
+/// Removes punctuation, and the leading zeros of the first number. Audit lines have a hash of the result, as
+/// do the query budgets of release 28eb9ef9 and earlier.
 pub fn reduce_key_text(key_text: &str) -> Zeroizing<String> {
     let (mut reduced, mut has_digit) = (Zeroizing::new(key_text.to_owned()), false);
     reduced.retain(|character| {

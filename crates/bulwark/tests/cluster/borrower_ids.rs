@@ -79,7 +79,7 @@ async fn change_settings(workspace: &Workspace, up: Up, settings: Value) -> Up {
 #[tokio::test]
 async fn short_or_masked_id_is_refused_under_the_settings_of_a_deployment() {
     let workspace = Workspace::acquire().await;
-    write_book(&workspace, &["123450006", "12345678"]);
+    write_book(&workspace, &["123450006", "012345678"]);
     let settings = "[settings.borrower_id_format]\npattern = '[0-9]{9}'\nwidth = 9\n";
     fs::write(workspace.join("settings.toml"), settings).unwrap();
     let arguments = format!("{OPTIONS} --settings settings.toml");

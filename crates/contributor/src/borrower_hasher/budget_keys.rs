@@ -2,12 +2,13 @@
 //! other ID schemes.
 //!
 //! Invariant: the budget of a borrower does not depend on the submitted spelling, so no spelling
-//! selects an empty bucket.
+//! selects an empty bucket. Its reduced key does not depend on the templates, so no revision does either.
 
 use bulwark_journal::{BudgetKeys, build_bucket_key};
 use bulwark_types::{
     borrower_id::{
-        BorrowerId, IdSchemes, build_free_form_key_text, canonicalize_id, reduce_key_text,
+        BorrowerId, IdSchemes, build_free_form_key_text, canonicalize_id, reduce_field_text,
+        reduce_key_text,
     },
     ids::BankId,
 };
@@ -29,6 +30,7 @@ impl BorrowerHasher {
         let build_key = |text: &str| build_bucket_key(submitter, self.derive_digest(text));
         let (key_text, submitted) = (borrower_id.as_key_text(), borrower_id.as_submitted());
         let reduced_text = reduce_key_text(key_text);
+        let reduced_fields = reduce_field_text(borrower_id.as_field_text());
         let audited = canonicalize_id(submitted).expect("the ID has been parsed");
         // Of the key text of another borrower, only the queries that an earlier release has counted matter.
         let (foreign_texts, inherited_texts): (Vec<_>, Vec<_>) =
@@ -55,7 +57,13 @@ impl BorrowerHasher {
                 .flat_map(|former| former.list_former_keys(borrower_id, &reduced_text, schemes))
                 .map(|text| build_key(&text))
                 .collect(),
-            reduced_key: build_key(&reduced_text),
+            reduced_key: build_key(&reduced_fields),
+            former_reduced_keys: (list_former_reduced_texts(borrower_id, schemes).iter())
+                .map(|text| text.as_str())
+                .filter(|&text| text != *reduced_fields)
+                .unique()
+                .map(build_key)
+                .collect(),
             format_hash: self.format_hash,
             grid_multiplier: None,
         }
@@ -74,6 +82,25 @@ fn list_inherited_texts(borrower_id: &BorrowerId, schemes: &IdSchemes) -> Vec<Ze
     });
     (spellings.iter().filter(|_| schemes.is_declared()).cloned())
         .chain(free_form_texts.flatten().map(Zeroizing::new))
+        .collect()
+}
+
+/// Lists the reduced texts that the borrower had in an earlier release, and while a literal was a field or
+/// its prefix of letters was a literal. In a free-form ID, every character is a field.
+fn list_former_reduced_texts(
+    borrower_id: &BorrowerId,
+    schemes: &IdSchemes,
+) -> Vec<Zeroizing<String>> {
+    let fields = borrower_id.as_field_text();
+    let spellings = match schemes.is_declared() {
+        true => schemes.list_spellings(borrower_id),
+        false => Vec::new(),
+    };
+    let number = fields.trim_start_matches(char::is_alphabetic);
+    (spellings.iter().map(|text| text.as_str()))
+        .chain([fields, number])
+        .filter(|text| !text.is_empty())
+        .flat_map(|text| [reduce_key_text(text), reduce_field_text(text)])
         .collect()
 }
 

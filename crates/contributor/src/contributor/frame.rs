@@ -10,13 +10,15 @@ use bulwark_messages::{
     batch_api::{PositionRequest, RowFailure, Vote},
     ledger_api::HistoryBounds,
 };
-use bulwark_sealing::{BorrowerCipher, DecryptError, SealError, Sealer, VALUE_COUNT};
+use bulwark_sealing::{
+    BorrowerCipher, BorrowerPlaintext, DecryptError, SealError, Sealer, VALUE_COUNT,
+};
 use bulwark_types::{
     MAX_ATTEMPT_COUNT, MAX_CONTRIBUTOR_COUNT,
     applicants::MAX_APPLICANT_COUNT,
     batch::{BatchRow, MAX_ROW_COUNT, RowSet, WrappedKey},
     book::BookClaim,
-    borrower_id::{BorrowerId, PositionQuery},
+    borrower_id::{BorrowerId, IdReading, PositionQuery},
     ids::{BankId, Digest},
     policy::PositionGrid,
     subject::{BorrowerSalt, SealedRetryDelay},
@@ -153,10 +155,10 @@ impl Contributor {
         let time =
             (host.get_ledger_time(header.id.shard).unwrap_or_default()).max(request.ledger_time);
         let parse_subject =
-            |row: &BatchRow,
-             plaintext: &Result<(BorrowerSalt, Zeroizing<Vec<String>>), DecryptError>| {
+            |row: &BatchRow, plaintext: &Result<BorrowerPlaintext, DecryptError>| {
                 self.check_row(&topology, request, row, time)?;
-                let (salt, ids) = plaintext.as_ref().map_err(|&error| error)?;
+                let BorrowerPlaintext { salt, reading, ids } =
+                    plaintext.as_ref().map_err(|&error| error)?;
                 let grid = (policy_results.get(usize::from(row.policy_index)).cloned())
                     .ok_or(Refusal::InvalidRequest("policy_index is out of range"))??;
                 let subject = Subject {
@@ -164,6 +166,11 @@ impl Contributor {
                     grid,
                     salt: salt.clone(),
                 };
+                if !reading.agrees_with(IdReading::new(&subject.applicants)) {
+                    return Err(Refusal::InvalidRequest(
+                        "its borrower_id_schemes differ from the submitter's, and can read the ID as another borrower's",
+                    ));
+                }
                 (time <= row.deadline)
                     .then_some(subject)
                     .ok_or(Refusal::DeadlinePassed)
@@ -190,7 +197,7 @@ impl Contributor {
                 });
             let ids = plaintext
                 .as_ref()
-                .map_or(&unreadable_ids[..], |(_, ids)| ids);
+                .map_or(&unreadable_ids[..], |plaintext| &plaintext.ids);
             let policy = header.get_policy(row);
             let journal_rows = Vec::from_iter(ids.iter().take(MAX_APPLICANT_COUNT).map(|id| Row {
                 policy_digest: policy.map(|policy| policy.digest).unwrap_or_default(),

@@ -195,3 +195,46 @@ async fn refund_delays_neither_a_new_row_nor_another_refund_nor_the_heartbeats()
         ]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn borrower_has_one_budget_through_every_change_of_templates() {
+    // Each revision has its templates, and the ID under which it is asked. Without any, IDs are free-form.
+    type Revision = (&'static [&'static str], &'static str);
+    let cases: &[[Revision; 2]] = &[
+        [
+            (&["b-9{9}"], "b-100000011"),
+            (&["b-9{9}", "9{9}"], "b-100000011"),
+        ],
+        [
+            (&["b-9{3}", "cust-9{3}"], "b-123"),
+            (&["cust-9{3}"], "cust-123"),
+        ],
+        [
+            (&["9{4}-9{6}"], "0012-000036"),
+            (&["#{1,4}-#{1,6}"], "12-36"),
+        ],
+        [(&["9{10}"], "0012000036"), (&["#{1,4}-#{1,6}"], "12-36")],
+        [(&["b-9{3}"], "b-123"), (&["[BC]-9{3}"], "b-123")],
+        [(&[], "b-102"), (&["b-9{3}", "9{3}"], "102")],
+    ];
+    // Siblings with different revisions alternate, as a series of changes does.
+    let orders = [[0, 0, 0, 1], [1, 1, 1, 0], [0, 1, 0, 1], [1, 0, 0, 1]];
+    for (revisions, order) in itertools::iproduct!(cases, orders) {
+        let (mut agent, mut answers) = (TestAgent::start(), Vec::new());
+        for (job, index) in (0..).zip(order) {
+            let (templates, id) = revisions[index];
+            agent.declare_templates(templates);
+            let checks = [agent.build_check(0, job)];
+            let request = agent.build_request(&checks, |_, _, ids| ids.fill(id.into()));
+            let vote = (agent.contributor)
+                .seal_positions(&agent, &request.0, &request.1)
+                .await;
+            answers.push(find_failure(&vote, 0).is_none());
+        }
+        assert_eq!(
+            answers,
+            [true, true, true, false],
+            "{revisions:?} in the order {order:?}"
+        );
+    }
+}

@@ -240,3 +240,31 @@ async fn isolated_bank_answers_only_named_checks_and_its_own() {
         [isolated, Refused(InvalidRequest), Contributed]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn id_that_another_revision_can_read_as_another_borrower_is_refused() {
+    for (id, templates, expected) in [
+        (
+            "00051234000177",
+            [&["9{14}"][..], &["9{11}"]],
+            Refused(InvalidRequest),
+        ),
+        (
+            "00051234000177",
+            [&["9{11}"], &["9{14}"]],
+            Refused(InvalidRequest),
+        ),
+        ("b-1", [&["b-9", "9"], &["b-9"]], Contributed),
+    ] {
+        let mut agent = TestAgent::start();
+        agent.declare_templates(templates[0]);
+        let checks = [agent.build_check(1, 1)];
+        let request = agent.build_request(&checks, |_, _, ids| ids.fill(id.into()));
+        agent.declare_templates(templates[1]);
+        assert_eq!(
+            agent.request_answers(&checks, &request).await,
+            [expected],
+            "{templates:?}"
+        );
+    }
+}

@@ -22,7 +22,7 @@ use bulwark_sealing::{Sealer, testing::TestCluster};
 use bulwark_types::{
     batch::{BatchHeader, BatchPolicy, BatchRow, WrappedKey},
     book::BookClaim,
-    borrower_id::{BorrowerId, PositionQuery},
+    borrower_id::{BorrowerId, IdSchemes, PositionQuery},
     ids::{BankId, Digest, GroupId, JobId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
     policy::{Policy, PolicyFile, PositionGrid},
@@ -193,6 +193,14 @@ impl TestAgent {
             lookup_count: Cell::default(),
             sent_inputs: RefCell::default(),
         }
+    }
+
+    /// Installs a revision with one scheme. Without `templates`, IDs are free-form.
+    pub fn declare_templates(&mut self, templates: &[&str]) {
+        self.cluster.topology.settings.borrower_id_schemes = match templates {
+            [] => IdSchemes::default(),
+            _ => IdSchemes::from_templates(templates).unwrap(),
+        };
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -419,7 +427,7 @@ impl Host for TestAgent {
     ) -> Result<Positions, Refusal> {
         self.lookup_count.update(|count| count + 1);
         self.book_result.clone()?;
-        let get_number = |id: &BorrowerId| id.as_submitted()[2..].parse::<u64>().unwrap();
+        let get_number = |id: &BorrowerId| id.as_submitted()[2..].parse::<u64>().unwrap_or(0);
         let amounts =
             (rows.iter()).map(|row| get_amounts(row.applicants.iter().map(get_number).sum()));
         Ok(Positions {

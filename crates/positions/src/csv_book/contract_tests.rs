@@ -427,7 +427,7 @@ fn plain_book_that_is_cut_at_a_line_end_is_the_whole_book_of_another_bank() {
 
 #[test]
 fn spreadsheet_spellings_of_one_id_all_count() {
-    let cells = ["=\"001002\"", "1002.0", "1002", "001002", "001-002"];
+    let cells = ["=\"001002\"", "001002.0", "0001002", "001002", "001-002"];
     let rows = Vec::from_iter(
         (0..)
             .zip(cells)

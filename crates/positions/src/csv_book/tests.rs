@@ -463,13 +463,15 @@ fn id_outside_the_declared_format_refuses_the_book() {
         parse_with_settings(text.as_bytes(), "", "9{9}")
     };
     assert_eq!(
-        get_amounts(&parse_id("12345678").unwrap(), "012345678"),
+        get_amounts(&parse_id("012-34-5678").unwrap(), "012345678"),
         DEBT
     );
-    assert_refused(
-        parse_id("loan-7"),
-        "row 2, column borrower_id: the ID matches no template",
-    );
+    for id in ["loan-7", "12345678"] {
+        assert_refused(
+            parse_id(id),
+            "row 2, column borrower_id: the ID matches no template",
+        );
+    }
 }
 
 #[test]

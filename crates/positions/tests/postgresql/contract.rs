@@ -37,9 +37,8 @@ fn numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower() {
         }
         open_source("lpad(borrower::int::text, 9, '0')", templates).assert_balance(DEBTOR, DEBT);
     }
-    for templates in [&["#{1,9}"][..], &["9{9}", "A9{9}"]] {
-        open_source("borrower::int", templates).assert_balance(DEBTOR, DEBT);
-    }
+    open_source("borrower::int", &["#{1,9}"]).assert_balance(DEBTOR, DEBT);
+    open_source("borrower::int", &["9{9}", "A9{9}"]).assert_refused("leading zeros");
 }
 
 #[test]
@@ -161,14 +160,14 @@ fn unit_that_is_wrong_in_both_views_is_refused() {
 fn declared_columns_add_a_holder_or_do_not_count() {
     let server = Server::start();
     server.run_sql(&format!(
-        "ALTER TABLE loans ADD spouse int; {}",
+        "ALTER TABLE loans ADD spouse text; {}",
         define_columns(&format!("{COLUMNS}, spouse \"Spouse\", 1 branch"))
     ));
     let source = server.install_and_follow(&format!(
         "{FOLLOW}co_borrower_columns = ['Spouse']\nignored_columns = ['branch']"
     ));
     source.assert_balance(DEBTOR, DEBT);
-    server.run_sql("UPDATE loans SET spouse = 20000002 WHERE id = 3");
+    server.run_sql("UPDATE loans SET spouse = '020000002' WHERE id = 3");
     source.assert_balance(DEBTOR, DEBT + 500);
     source.assert_balance(CUSTOMER, 500);
 }

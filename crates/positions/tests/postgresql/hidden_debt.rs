@@ -147,9 +147,17 @@ fn id_in_any_type_and_spelling_has_its_debt() {
         server.run_sql(&define_view(&format!(
             "(SELECT id, {expression} AS borrower, balance, payment FROM loans) l"
         )));
-        server
-            .install_and_follow(FOLLOW)
-            .assert_balance(DEBTOR, DEBT);
+        let source = server.install_and_follow(FOLLOW);
+        source.topology.send_modify(|topology| {
+            std::sync::Arc::make_mut(topology)
+                .settings
+                .borrower_id_schemes = bulwark_types::borrower_id::IdSchemes::from_templates(&[
+                "#{7,9}",
+                "#{1,3}-99-9999",
+            ])
+            .unwrap();
+        });
+        source.assert_balance(DEBTOR, DEBT);
     }
 }
 

@@ -137,10 +137,10 @@ fn flip_bit(bytes: &[u8], offset: usize) -> bytes::Bytes {
 fn ids_round_trip_and_only_their_padded_length_shows() {
     let (long_id, longest_id) = ("7".repeat(64), "𝄞".repeat(128));
     for (ids, expected_length) in [
-        (&["1"][..], 96),
-        (&[&long_id], 96),
-        (&["b-1", "é\0", "b-3"], 96),
-        (&[&long_id, "1"], 160),
+        (&["1"][..], 100),
+        (&[&long_id], 100),
+        (&["b-1", "é\0", "b-3"], 100),
+        (&[&long_id, "1"], 164),
         (&[&longest_id], EncryptedBorrower::MAX_LENGTH),
     ] {
         let mut submission = Submission::new(ids);

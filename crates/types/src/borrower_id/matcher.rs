@@ -211,6 +211,15 @@ impl Matcher {
         Ok(())
     }
 
+    /// Returns `key_text` without its literals.
+    pub fn extract_fields(&self, key_text: &str) -> String {
+        let mut fields = IdText::new();
+        if let Some((scheme, mask)) = self.find_mask(key_text, &mut fields) {
+            convert_spelling(key_text, scheme, mask, &scheme.fields, &mut fields);
+        }
+        fields.to_string()
+    }
+
     /// Lists the spelling of `text` in each template of its scheme, in lowercase, from the key text. Then
     /// follow those with optional zeros in another number than the first.
     pub fn list_spellings(&self, text: &str) -> Vec<String> {

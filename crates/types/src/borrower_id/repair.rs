@@ -1,6 +1,7 @@
 //! Reads a text that matches no template because a spreadsheet, a database or a person has changed it.
 //!
-//! Invariant: the text is accepted only if all its readings are one borrower.
+//! Invariant: the text is accepted only if all its readings are one borrower. So no digit is ever added:
+//! a number that lacks leading zeros can as well be the short form of any ID that has its digits.
 
 use std::borrow::Cow;
 
@@ -13,20 +14,10 @@ use super::{
 
 const DIGIT_GROUP_SEPARATORS: [char; 8] = [' ', '-', '.', ',', '\'', '/', '(', ')'];
 
-/// Where a text comes from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Origin {
-    /// A numeric column loses leading zeros, so they are restored.
-    Cell,
-    /// A short ID has more likely lost any digit than a zero, so it is refused.
-    Request,
-}
-
 /// Replaces `key_text` with that of the one borrower whom `text` can name.
 pub(super) fn read_id(
     matcher: &Matcher,
     text: &str,
-    origin: Origin,
     key_text: &mut IdText,
 ) -> Result<(), BorrowerIdError> {
     let is_decided = |result: &Result<_, _>| *result != Err(BorrowerIdError::NoTemplate);
@@ -42,7 +33,7 @@ pub(super) fn read_id(
         return result;
     }
     let mut other_key_text = IdText::new();
-    for reading in list_readings(matcher, &text, origin) {
+    for reading in list_readings(matcher, &text) {
         match matcher.match_text(&reading, &mut other_key_text) {
             Ok(()) if result.is_err() => (*key_text, result) = (other_key_text, Ok(())),
             Ok(()) if *key_text != other_key_text => return Err(BorrowerIdError::TwoReadings),
@@ -54,16 +45,15 @@ pub(super) fn read_id(
 }
 
 /// Lists the texts from which `text` can have been made.
-fn list_readings(matcher: &Matcher, text: &str, origin: Origin) -> Vec<String> {
+fn list_readings(matcher: &Matcher, text: &str) -> Vec<String> {
     // Parts that are IDs themselves are a list, as in `1001/1002`, or an ID with a suffix.
     let is_id = |part: &str| matcher.match_text(part, &mut IdText::new()).is_ok();
     let is_list = text.contains([',', ' ']) && text.split([',', ' ']).all(is_id);
     let mut readings = Vec::new();
-    let mut add_number = |digits: &str, origin| {
+    let mut add_number = |digits: &str| {
         let significant = digits.trim_start_matches('0');
-        let lengths = (matcher.number_lengths.iter()).filter(|&&length| {
-            length >= significant.len() && (origin == Origin::Cell || length <= digits.len())
-        });
+        let lengths = (matcher.number_lengths.iter())
+            .filter(|length| (significant.len()..=digits.len()).contains(length));
         match is_id(digits) || matcher.number_lengths.is_empty() {
             true => readings.push(digits.to_owned()),
             false => readings.extend(lengths.map(|length| format!("{significant:0>length$}"))),
@@ -71,7 +61,7 @@ fn list_readings(matcher: &Matcher, text: &str, origin: Origin) -> Vec<String> {
     };
     let numbers = list_integers(text);
     for digits in numbers.iter().filter(|_| !is_list) {
-        add_number(digits, origin);
+        add_number(digits);
     }
     let is_group = |part: &str| part.is_empty() || (is_digits(part) && !is_id(part));
     if !numbers.is_empty() || can_be_other_number(text) {
@@ -83,8 +73,7 @@ fn list_readings(matcher: &Matcher, text: &str, origin: Origin) -> Vec<String> {
         return readings;
     }
     if text.split(DIGIT_GROUP_SEPARATORS).all(is_group) {
-        // Only a number loses its leading zeros.
-        add_number(&text.replace(DIGIT_GROUP_SEPARATORS, ""), Origin::Request);
+        add_number(&text.replace(DIGIT_GROUP_SEPARATORS, ""));
     } else if text.contains(' ') && !text.split(' ').any(is_id) {
         readings.push(text.replace(' ', ""));
     }

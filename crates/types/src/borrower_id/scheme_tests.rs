@@ -271,17 +271,16 @@ fn cell_that_a_spreadsheet_has_changed_reads_where_it_has_one_meaning() {
         "=\"001002\"",
         "'001002",
         " 001002\u{200b}",
-        "1002",
-        "1002.0",
-        "1002,00",
-        "1002.000",
+        "001002.0",
+        "001002,00",
+        "001002.000",
         "+0001002.",
-        "1,002",
-        "1.002,00",
-        "1,002.00",
-        "1 002",
+        "001,002",
+        "001.002,00",
+        "001,002.00",
+        "001 002",
         "001.002",
-        "١٠٠٢",
+        "٠٠١٠٠٢",
         "00-10-02",
     ] {
         assert_eq!(
@@ -291,7 +290,7 @@ fn cell_that_a_spreadsheet_has_changed_reads_where_it_has_one_meaning() {
         );
     }
     for (cell, expected) in [
-        ("12.000", TwoReadings),
+        ("12.000", NoTemplate),
         ("1002.5", NoTemplate),
         ("10-02", NoTemplate),
         ("1001002", NoTemplate),
@@ -300,16 +299,84 @@ fn cell_that_a_spreadsheet_has_changed_reads_where_it_has_one_meaning() {
         ("1.002E+03", ScientificNotation),
         ("#N/A", Placeholder),
         ("000000", Placeholder),
-        ("0", Placeholder),
+        ("0", NoTemplate),
         ("", Length),
     ] {
         assert_eq!(parse_cell(&schemes, cell), Err(expected), "{cell}");
     }
-    assert_eq!(parse_cell(&schemes, "10020.0").as_deref(), Ok("010020"));
+    assert_eq!(
+        parse_cell(&declare_scheme(&["#{1,6}"]), "12.000"),
+        Err(TwoReadings)
+    );
     assert_eq!(
         parse_cell(&declare_scheme(&["A{4}"]), "NULL"),
         Err(Placeholder)
     );
+}
+
+#[test]
+fn short_form_of_an_id_is_not_padded_into_another_id() {
+    let schemes = declare_scheme(&["9{12}", "9{8}-9999"]);
+    for cell in [
+        "8013011234",
+        "801301-1234",
+        "8013011234.0",
+        "8,013,011,234",
+        "+8013011234.",
+        "19801301123",
+    ] {
+        assert_eq!(parse_cell(&schemes, cell), Err(NoTemplate), "{cell}");
+    }
+    // Only the consortium can declare that leading zeros do not count.
+    assert_borrowers(
+        &declare_scheme(&["#{7,9}", "#{1,3}-99-9999"]),
+        &[&["1234567", "001-23-4567", "1,234,567", "001234567"]],
+    );
+}
+
+#[test]
+fn two_revisions_agree_on_a_request_only_if_they_read_the_same_borrower() {
+    let cases: &[(Spellings, Spellings, &str, bool)] = &[
+        (
+            &[&["9{11}"]],
+            &[&["9{11}"], &["9{14}"]],
+            "00051234000177",
+            false,
+        ),
+        (
+            &[&["9{11}"]],
+            &[&["9{11}"], &["9{14}"]],
+            "51234000177",
+            true,
+        ),
+        (
+            &[&["9{11}"]],
+            &[&["9{11}"], &["9{14}"]],
+            "512.340.001-77",
+            true,
+        ),
+        (
+            &[&["9{9}"]],
+            &[&["9{9}"], &["99-9{7}"]],
+            "12-3456789",
+            false,
+        ),
+        (&[], &[&["9{9}"], &["99-9{7}"]], "12-3456789", false),
+        (&[&["9{9}"]], &[&["9{9}", "99-9{7}"]], "12-3456789", true),
+        (&[&["b-9{3}"]], &[&["b-9{3}", "9{3}"]], "B-123", true),
+        (&[], &[&["b-9{3}"]], "B-123", true),
+    ];
+    for &(former, next, text, expected) in cases {
+        let schemes = [former, next].map(|schemes| try_declare(schemes).unwrap());
+        let ids = (schemes.each_ref()).map(|schemes| [schemes.parse_request(text).unwrap()]);
+        for (own, other) in [(0, 1), (1, 0)] {
+            let results = [
+                IdReading::new(&ids[own]).agrees_with(IdReading::new(&ids[other])),
+                schemes[own].find_key(&ids[other][0]) == Some(ids[own][0].get_borrower_key()),
+            ];
+            assert_eq!(results, [expected; 2], "{text} under {next:?}");
+        }
+    }
 }
 
 #[test]
@@ -330,7 +397,7 @@ fn lost_zeros_are_not_guessed_between_two_numeric_schemes() {
     }
     assert_eq!(
         parse_cell(&declare_scheme(&["999#{1,5}"]), "12"),
-        Err(TwoReadings)
+        Err(NoTemplate)
     );
 }
 
@@ -374,6 +441,9 @@ fn lists_masks_and_suffixes_are_not_joined_into_an_id() {
         ] {
             assert!(schemes.parse_cell(text).is_err(), "{template}: {text}");
         }
+    }
+    for template in ["N{4,12}", "9{8}"] {
+        let schemes = declare_scheme(&[template]);
         for text in [
             "10,011,002",
             "10 011 002",

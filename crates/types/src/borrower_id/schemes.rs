@@ -11,7 +11,7 @@ use super::{
     free_form::{build_free_form_key, canonicalize_free_form},
     matcher::{IdText, Matcher, SchemeDeclaration, SchemeError},
     numeric_loss::list_rounded_numbers,
-    repair::{Origin, read_id},
+    repair::read_id,
     template::CharacterSet,
 };
 
@@ -122,15 +122,6 @@ impl IdSchemes {
         self.parse_cell_with(cell, |key, _| key)
     }
 
-    /// Calls `build_result` with the key and the key text of the borrower that `cell` names.
-    pub fn parse_cell_with<T>(
-        &self,
-        cell: &str,
-        build_result: impl FnOnce(BorrowerKey, &str) -> T,
-    ) -> Result<T, BorrowerIdError> {
-        self.parse_text(cell, Origin::Cell, build_result)
-    }
-
     /// Returns the borrower of a request. Whatever it accepts, [`Self::parse_cell`] gives the same key.
     pub fn parse_request(&self, submitted: &str) -> Result<BorrowerId, BorrowerIdError> {
         if submitted.trim() != submitted || submitted.contains(char::is_control) {
@@ -145,21 +136,43 @@ impl IdSchemes {
         {
             return Err(BorrowerIdError::DecimalPoint);
         }
-        self.parse_text(submitted, Origin::Request, |key, key_text| {
-            BorrowerId::new(submitted, key, key_text)
+        self.parse_cell_with(submitted, |key, key_text| BorrowerId {
+            submitted: submitted.to_owned(),
+            key,
+            key_text: key_text.to_owned(),
+            field_text: match self.get_matcher() {
+                Some(matcher) => matcher.extract_fields(key_text),
+                None => key_text.to_owned(),
+            },
+            is_exact: self.matches_exactly(submitted),
         })
     }
 
-    fn parse_text<T>(
+    /// Returns whether `text` is an ID without any repair.
+    fn matches_exactly(&self, text: &str) -> bool {
+        match self.get_matcher() {
+            Some(matcher) => matcher.match_text(text, &mut IdText::new()).is_ok(),
+            None => canonicalize_free_form(text).is_ok_and(|id| id.eq_ignore_ascii_case(text)),
+        }
+    }
+
+    /// Returns the key of `id`, which other schemes may have parsed, unless these can read it as another
+    /// borrower. See [`IdReading`](super::IdReading).
+    pub fn find_key(&self, id: &BorrowerId) -> Option<BorrowerKey> {
+        let is_exact = || id.is_exact && self.matches_exactly(id.as_submitted());
+        (self.parse_cell(id.as_submitted()).ok()).filter(|&key| key == id.key || is_exact())
+    }
+
+    /// Calls `build_result` with the key and the key text of the borrower that `text` names.
+    pub fn parse_cell_with<T>(
         &self,
         text: &str,
-        origin: Origin,
         build_result: impl FnOnce(BorrowerKey, &str) -> T,
     ) -> Result<T, BorrowerIdError> {
         let mut key_text = IdText::new();
         let key = match self.get_matcher() {
             Some(matcher) => {
-                read_id(matcher, text, origin, &mut key_text)?;
+                read_id(matcher, text, &mut key_text)?;
                 BorrowerKey::new(&key_text, &key_text)
             }
             None => {
