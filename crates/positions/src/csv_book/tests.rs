@@ -57,8 +57,11 @@ fn parse_rows(rows: &str) -> Result<CsvBook, String> {
 }
 
 /// Returns `None` for an unusable position.
+/// An ID that the book's schemes refuse is read as a request from before they were declared.
 pub fn get_amounts(book: &CsvBook, borrower_id: &str) -> Option<[u64; 3]> {
-    let position = book.get_position(&IdSchemes::default().parse_request(borrower_id).unwrap());
+    let id = (book.get_rules().id_schemes.parse_request(borrower_id))
+        .or_else(|_| IdSchemes::default().parse_request(borrower_id));
+    let position = book.get_position(&id.unwrap());
     position.is_usable().then(|| position.get_amounts())
 }
 
