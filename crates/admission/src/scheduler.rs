@@ -3,7 +3,7 @@
 //! Invariant: work waits here, where it can still be refused. A row enters a batch only within the windows
 //! of what the shard and its group have proven to finish in time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_types::{ids::GroupId, time::Timestamp};
 
@@ -552,14 +552,14 @@ impl<K: Copy + Ord> Scheduler<K> {
             .is_some_and(|batch| self.now < batch.formed_at.add_ms(MEMORY_MS as u64))
     }
 
-    /// Returns the index of the least utilized group that can take a leading row. A row that none can take
-    /// keeps one for itself, or smaller rows would use up each new block.
-    fn select_group(
+    /// Returns the index of the least utilized group that can take a leading row, and the rows before that one. A row
+    /// that none can take keeps one for itself, or smaller rows would use up each new block.
+    fn select_group<'a>(
         &self,
-        leading_rows: &[QueuedRow<K>],
+        leading_rows: &'a [QueuedRow<K>],
         load: &ShardLoad,
         is_eligible: impl Fn(&QueuedRow<K>, GroupId, f64) -> bool,
-    ) -> Option<usize> {
+    ) -> Option<(usize, &'a [QueuedRow<K>])> {
         let mut indexes =
             Vec::from_iter((0..load.groups.len()).filter(|&index| load.can_take_rows(index, 1, 1)));
         indexes.sort_by_cached_key(|&index| {
@@ -569,7 +569,7 @@ impl<K: Copy + Ord> Scheduler<K> {
                 self.last_batches.get(&group.supply.group),
             )
         });
-        for row in leading_rows {
+        for (row_index, row) in leading_rows.iter().enumerate() {
             let is_candidate = |&index: &usize| {
                 let supply = &load.groups[index].supply;
                 supply.can_supply(row.demand.block_count)
@@ -580,7 +580,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             if let Some(index) =
                 candidates.find(|&index| load.can_take_rows(index, 1, row.demand.block_count))
             {
-                return Some(index);
+                return Some((index, &leading_rows[..row_index]));
             }
             indexes.retain(|&index| Some(index) != reserved_index);
         }
@@ -653,7 +653,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         }
     }
 
-    /// Forms one batch if it is due, and returns whether it did.
+    /// Forms one batch if it is due, and returns whether it has removed a row from the queue.
     fn form_batch(
         &mut self,
         leading_rows: &[QueuedRow<K>],
@@ -669,7 +669,7 @@ impl<K: Copy + Ord> Scheduler<K> {
                 || row.demand.cutoff.get_ms_since(now) as f64 > required_ms)
                 && is_permitted(row.key, group)
         };
-        let Some(index) = self.select_group(leading_rows, load, is_eligible) else {
+        let Some((index, skipped_rows)) = self.select_group(leading_rows, load, is_eligible) else {
             self.forecaster.start_backlog(now);
             self.request_poll(now.add_ms(MAX_INTERVAL_MS as u64));
             return false;
@@ -693,9 +693,16 @@ impl<K: Copy + Ord> Scheduler<K> {
             }
             fits
         };
-        let rows =
-            (self.rows.queue).take_batch(|row| is_eligible(row, group, required_ms), try_add);
-        self.pipeline.capacity.row_block_count = block_count as f64 / rows.len().max(1) as f64;
+        // A skipped row would end its flow before the row for which the group was selected.
+        let skipped_keys = BTreeSet::from_iter(skipped_rows.iter().map(|row| row.key));
+        let rows = (self.rows.queue).take_batch(
+            |row| !skipped_keys.contains(&row.key) && is_eligible(row, group, required_ms),
+            try_add,
+        );
+        if rows.is_empty() {
+            return false;
+        }
+        self.pipeline.capacity.row_block_count = block_count as f64 / rows.len() as f64;
         self.start_collection(group, &rows);
         // A window that is filled at once also empties at once, which leaves a shared resource idle.
         if load.state == LoadState::Overloaded

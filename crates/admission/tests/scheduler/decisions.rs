@@ -216,3 +216,14 @@ fn bank_that_fills_its_memory_leaves_some_for_the_others() {
     let decisions = poll_at(&mut scheduler, &[build_group(0, 0)], 0);
     assert_eq!(decisions, [Decision::Refuse(32_768, Refusal::Memory)]);
 }
+
+#[test]
+fn small_saved_row_passes_a_large_one_that_no_group_can_take() {
+    let large_demand = RowDemand {
+        block_count: 7 * BLOCK_COUNT,
+        ..build_demand(0, 1, RowClass::Saved)
+    };
+    let scheduler = &mut create_scheduler([large_demand, build_demand(1, 3000, RowClass::Saved)]);
+    let groups = [build_group(0, 6), build_group(1, 6)];
+    assert_eq!(poll_at(scheduler, &groups, 0), [build_batch(1, &[1])]);
+}
