@@ -158,3 +158,5 @@ def run_cluster(directory: Path, *options: str) -> Iterator[Cluster]:
     with ExitStack() as stack:
         command = run_command("up", "--directory", str(directory), "--banks", "3", *options)
         yield Cluster(directory, stack.enter_context(command), stack)
+    for path in directory.glob("*/node.log"):
+        assert b'"target":"panic"' not in path.read_bytes(), f"{path} has a panic"

@@ -266,3 +266,5 @@ def start_cluster(
                     bank.stop_agent()
             process.terminate()
             process.communicate()
+    for path in directory.glob("*/node.log"):
+        assert b'"target":"panic"' not in path.read_bytes(), f"{path} has a panic"

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::{Router, http::StatusCode, routing::get};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
+use tracing_appender::non_blocking::ErrorCounter;
 
 use crate::{NodeContext, serve_status_routes};
 
@@ -36,6 +37,7 @@ pub(crate) fn install_recorder() -> anyhow::Result<PrometheusHandle> {
 pub(crate) fn spawn_server(
     listener: TcpListener,
     metrics: PrometheusHandle,
+    dropped_lines: ErrorCounter,
     context: &NodeContext,
 ) {
     let (readiness, shutdown) = (context.readiness.clone(), context.shutdown.clone());
@@ -56,6 +58,8 @@ pub(crate) fn spawn_server(
         metrics_process::Collector::default().collect();
         metrics::gauge!("bulwark_topology_revision").set(topology.borrow().revision as f64);
         metrics::gauge!("bulwark_record_revision").set(records.get_id().revision as f64);
+        metrics::counter!("bulwark_dropped_log_lines_total")
+            .absolute(dropped_lines.dropped_lines() as u64);
         metrics.render()
     };
     let router = Router::new()

@@ -10,6 +10,7 @@ mod database_files;
 mod http;
 mod identity;
 pub mod log_limit;
+mod logger;
 mod pem_files;
 mod policy_versions;
 mod process;

@@ -2,30 +2,20 @@
 
 use std::{num::NonZeroUsize, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use bulwark_types::{ids::NodeId, wire::WIRE_VERSION};
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
-use tracing_subscriber::{
-    EnvFilter, filter::filter_fn, layer::SubscriberExt, util::SubscriberInitExt,
-};
 
 use crate::{
     ConfigFile, NodeContext, admin,
     context::bind_listener,
+    logger::Logger,
     records::{exchange_records_forever, store_record},
 };
 
-/// The environment variable with the log filter, such as `debug` or `info,bulwark_transport=debug`.
-const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
-/// The storage libraries log a dozen routine lines at each start. openraft logs every snapshot, purge
-/// and failed request; a replica logs its own changes of role, absent peers and failures.
-const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error,openraft=off";
-/// Never logged, whatever the filter says: the PostgreSQL driver logs the server's notices
-/// and errors, which can quote borrower IDs and amounts.
-const CONFIDENTIAL_TARGET_PREFIXES: [&str; 1] = ["tokio_postgres"];
 /// The environment variable that overrides an agent's thread count.
 pub const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
 /// Further threads cost CPU time, but keep refusals fast during a burst. See `journal/agent-cpu.md`.
@@ -34,17 +24,17 @@ const MAX_DEFAULT_AGENT_THREAD_COUNT: usize = 4;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs the process that `file` describes, until `run_role` returns. Call it once, outside
-/// any Tokio runtime: it installs the process-wide logger and metrics recorder.
+/// any Tokio runtime: it installs the process-wide logger, panic hook and metrics recorder.
 pub fn run_node<F>(file: ConfigFile, run_role: impl FnOnce(NodeContext) -> F) -> Result<()>
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {
-    install_logger()?;
+    let logger = Logger::install()?;
     let thread_count = count_threads(file.config.node)?;
     let runtime = build_runtime(thread_count)?;
     let api_runtime = (thread_count > 1).then(|| build_api_runtime(thread_count));
     let api_runtime = api_runtime.transpose()?;
-    let result = runtime.block_on(supervise_role(file, |context| {
+    let result = runtime.block_on(supervise_role(file, &logger, |context| {
         run_role(NodeContext {
             api_runtime: api_runtime.as_ref().map(|runtime| runtime.handle().clone()),
             ..context
@@ -88,29 +78,11 @@ fn build_api_runtime(thread_count: usize) -> std::io::Result<Runtime> {
         .build()
 }
 
-fn install_logger() -> Result<()> {
-    let directives =
-        std::env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let filter =
-        EnvFilter::try_new(directives).with_context(|| format!("invalid {LOG_FILTER_VARIABLE}"))?;
-    tracing_subscriber::fmt()
-        .json()
-        .flatten_event(true)
-        .with_span_list(false)
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        // Reporting a failed write (a full disk) to the same stream would panic.
-        .log_internal_errors(false)
-        .finish()
-        .with(filter_fn(|metadata| {
-            !(CONFIDENTIAL_TARGET_PREFIXES.iter())
-                .any(|prefix| metadata.target().starts_with(prefix))
-        }))
-        .try_init()
-        .map_err(|error| anyhow!(error))
-}
-
-async fn supervise_role<F>(file: ConfigFile, run_role: impl FnOnce(NodeContext) -> F) -> Result<()>
+async fn supervise_role<F>(
+    file: ConfigFile,
+    logger: &Logger,
+    run_role: impl FnOnce(NodeContext) -> F,
+) -> Result<()>
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {
@@ -124,7 +96,7 @@ where
     let context = NodeContext::open(file)?;
     let shutdown = context.shutdown.clone();
     let listener = bind_listener(context.config.admin_address).context("invalid admin_address")?;
-    admin::spawn_server(listener, metrics, &context);
+    admin::spawn_server(listener, metrics, logger.dropped_lines.clone(), &context);
     tracing::info!(node = %context.config.node, version = env!("CARGO_PKG_VERSION"), wire_version = WIRE_VERSION, "started");
     tokio::spawn(exchange_records_forever(
         context.network.clone(),

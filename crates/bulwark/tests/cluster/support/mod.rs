@@ -89,11 +89,32 @@ impl Deref for Workspace {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
-        if thread::panicking() {
+        let panic_line = find_panic_line(self);
+        if thread::panicking() || panic_line.is_some() {
             eprintln!("the cluster's logs are in {}", self.display());
             self.directory.disable_cleanup(true);
         }
+        match panic_line {
+            Some(line) if thread::panicking() => eprintln!("a process has panicked: {line}"),
+            Some(line) => panic!("a process has panicked: {line}"),
+            None => {}
+        }
     }
+}
+
+/// Returns a panic from the log of any process under `directory`.
+fn find_panic_line(directory: &Path) -> Option<String> {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    let mut logs =
+        entries.filter(|entry| entry.file_name() == "node.log" && entry.file_type().is_file());
+    logs.find_map(|entry| {
+        let bytes = std::fs::read(entry.path()).ok()?;
+        let text = String::from_utf8_lossy(&bytes);
+        let line = text
+            .lines()
+            .find(|line| line.contains(r#""target":"panic""#))?;
+        Some(format!("{}: {line}", entry.path().display()))
+    })
 }
 
 /// Returns the options of a cluster with two groups and three agents.
