@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from local_cluster import run_cluster, wait_until
+from local_cluster import pause_process, run_cluster, wait_until
 
 Response = tuple[int, dict[str, str]]
 
@@ -86,3 +86,40 @@ def test_silent_nameserver_blocks_no_thread_for_each_attempt(tmp_path: Path) -> 
             wait_until(lambda: cluster.run_checks(1, contributors=["bank-02"])["succeeded"])
         # With a thread for each attempt, the pool that syncs contributions would fill up.
         assert len(os.listdir(task_directory)) - initial_count < 20
+
+
+def test_sibling_delivers_while_the_holders_disk_hangs(tmp_path: Path) -> None:
+    library, source = tmp_path / "sync.so", Path(__file__).with_name("blocking_sync.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    job_ids: list[str] = []
+
+    def get_response(job: Any) -> Response:
+        job_ids.append(job["job_id"])
+        return 200, {}
+
+    options = ["--agents-per-bank", "2", "--callback-url"]
+    with (
+        serve_callbacks(get_response) as url,
+        run_cluster(tmp_path / "cluster", *options, url) as cluster,
+    ):
+        # The first agent holds the lease, since it has delivered while its sibling was stopped.
+        environment = [f"LD_PRELOAD={library}", f"STALL_FILE={tmp_path / 'stall'}"]
+        cluster.restart_process("bank:bank-00", "env", *environment, "STALL_PATTERN=seen-entry")
+        bank = cluster.manifest["banks"][0]
+        with pause_process(cluster.get_process("bank:bank-00:1")["pid"]):
+            cluster.run_checks(1, contributors=["bank-01"])
+            wait_until(lambda: job_ids)
+        faulty_url, bank["url"] = bank["urls"]
+        (tmp_path / "stall").touch()
+        try:
+            assert cluster.run_checks(3, contributors=["bank-01"]) == {"succeeded": 3}
+            wait_until(lambda: len(set(job_ids)) == 4, lambda: job_ids)
+            headers = {"Authorization": f"Bearer {bank['api_token']}"}
+            job_url = f"{faulty_url}/v1/checks/{job_ids[-1]}"
+            assert cluster.http.get(job_url, headers=headers).status_code == 503
+            readiness_url = cluster.get_process("bank:bank-00")["admin_url"] + "/readyz"
+            wait_until(lambda: "seen entries" in cluster.http.get(readiness_url).text)
+        finally:
+            (tmp_path / "stall").unlink()
+        wait_until(lambda: cluster.http.get(readiness_url).is_success)
+        assert cluster.http.get(job_url, headers=headers).is_success

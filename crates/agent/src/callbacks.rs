@@ -184,6 +184,7 @@ impl<'a> Dispatcher<'a> {
 
     async fn dispatch_forever(&mut self) {
         let mut cancellations = self.agent.callback_holds.watch_cancellations();
+        let witness = &self.shard.ledger.witness;
         loop {
             let now = Instant::now();
             if self.rescan_at.take_if(|time| *time <= now).is_some() {
@@ -205,6 +206,8 @@ impl<'a> Dispatcher<'a> {
                 biased;
                 Some(event) = self.operations.next() => self.handle_event(event),
                 Some(()) = timer => {}
+                // The acknowledgements become urgent.
+                () = witness.wait_for_impairment(), if !witness.is_impaired() => {}
                 Ok(()) = cancellations.changed(), if self.rescan_at.is_some() => self.schedule.rescan_outbox(),
             }
         }

@@ -148,7 +148,7 @@ fn get_long_poll_timeout(wait_ms: u32) -> Duration {
 
 pub struct Ledger {
     pub client: LedgerClient,
-    witness: Witness,
+    pub witness: Witness,
     key_set: Arc<KeySet>,
     pub liveness: Liveness,
 }
@@ -161,7 +161,7 @@ impl Ledger {
         key_set: Arc<KeySet>,
     ) -> Self {
         let client = LedgerClient::new(network.clone(), shard);
-        let witness = Witness::open(&client, shard, data_directory);
+        let witness = Witness::open(&client, shard, data_directory, REQUEST_TIMEOUT);
         Self {
             client,
             witness,
@@ -183,6 +183,8 @@ impl Ledger {
 
     /// Stores what a restore of the shard could lose of `response`: its entry, and the keys of its receipts.
     async fn persist_evidence(&self, response: &LedgerResponse) -> Result<(), LedgerError> {
+        // This comes first, since it fails if the disk hangs.
+        self.witness.persist_entries_for(response).await?;
         if self.key_set.lacks_key_for(response) {
             let request = self
                 .client
@@ -190,7 +192,7 @@ impl Ledger {
             let keys = expect_variant!(expect_bank_response(request.await?.response)?, GroupKeys);
             self.key_set.add_keys(keys?).await;
         }
-        Ok(self.witness.persist_entries_for(response).await?)
+        Ok(())
     }
 
     /// Ends `request` once the shard is down, and does not start it meanwhile.

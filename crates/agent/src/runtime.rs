@@ -117,6 +117,9 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
             update_topology_fault(&agent, &context.readiness);
             (context.readiness)
                 .set_fault("membership", describe_membership_fault(&agent, has_book));
+            let fault =
+                (agent.shards.list_used()).find_map(|shard| shard.ledger.witness.find_fault());
+            (context.readiness).set_fault("seen entries", fault.map(|error| error.to_string()));
             agent.shards.update_settled_revision();
             let has_ready_shard = agent.shards.has_ready_owner();
             (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && has_ready_shard);

@@ -1,7 +1,7 @@
 //! Decides whether this agent delivers a shard's callbacks, or leaves them to another agent of its bank.
 //!
 //! An agent delivers unless the leader says that another one holds the lease, and claims the lease
-//! only while its attempts succeed. So an endpoint that fails is tried by every agent. The holder
+//! only while its attempts succeed and its disk keeps up. So an endpoint that fails is tried by every agent. The holder
 //! then still gets the first attempt at each callback, since the endpoint may reject only one.
 
 use std::time::Duration;
@@ -68,6 +68,7 @@ impl<'a> Lease<'a> {
     /// Returns whether another agent should try too.
     pub fn is_failing(&self) -> bool {
         self.attempts.borrow().consecutive_failure_count >= MAX_FAILURE_COUNT
+            || self.shard.ledger.witness.is_impaired()
     }
 
     /// Gives the holder time to deliver, if this agent is its fallback. Returns whether it was.
