@@ -153,3 +153,45 @@ def test_bad_row_or_token_submits_nothing(
     result = run_command(command)
     assert result.returncode == 1 and expected in result.stderr
     assert count_charged_jobs(bank) == initial_count
+
+
+def test_rerun_keeps_every_result_and_repeats_an_incomplete_one(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    bank, path, output = cluster.banks[0], tmp_path / "portfolio.csv", tmp_path / "out"
+    write_portfolio(path, 3)
+    command, initial_count = (
+        build_command(cluster, path, f"--output={output}"),
+        count_charged_jobs(bank),
+    )
+    assert run_command(command).returncode == 0
+    first, second, third = (output / "results.jsonl").read_text().splitlines()
+    incomplete = first.replace('"complete":true', '"complete":false')
+    assert incomplete != first
+    (output / "results.jsonl").write_text(f"{incomplete}\n\n{second}\r\nnote\n{third}")
+
+    # The other rows are not in this file, so nothing would fetch their results again.
+    lines = path.read_text(encoding="utf-8-sig").splitlines(keepends=True)
+    path.write_text(lines[0] + lines[json.loads(first)["line"] - 1])
+    assert run_command(command).returncode == 0
+    *kept, repeated = (output / "results.jsonl").read_text().splitlines()
+    assert kept == [second, third]
+    assert json.loads(repeated)["job_id"] != json.loads(first)["job_id"]
+    assert (output / "replaced.jsonl").read_text() == f"{incomplete}\nnote\n"
+
+    # A power loss that drops the new result costs no further fee.
+    (output / "results.jsonl").write_text(f"{second}\n{third}\n")
+    assert run_command(command).returncode == 0
+    assert read_lines(output / "results.jsonl")[-1] == json.loads(repeated)
+    assert count_charged_jobs(bank) == initial_count + 4
+
+
+def test_closed_output_pipe_does_not_abort_the_command(cluster: Cluster, tmp_path: Path) -> None:
+    write_portfolio(tmp_path / "portfolio.csv", 1)
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    with open(write_descriptor, "wb") as pipe:
+        for name, expected in ("portfolio.csv", 0), ("absent.csv", 1):
+            command = build_command(cluster, tmp_path / name)
+            result = subprocess.run(command, stdout=pipe, stderr=pipe, timeout=120, check=False)
+            assert result.returncode == expected

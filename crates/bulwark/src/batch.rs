@@ -1,7 +1,7 @@
 //! `bulwark batch`: runs a file of checks in the background, and can be killed at any time.
 //!
 //! Invariant: a check's idempotency keys follow from its request and from a run ID that is on disk before the
-//! first submission. So a later run repeats the same keys, and no check has a second fee.
+//! first submission. So a later run repeats the same keys, and no check has a fee after its complete verdict.
 
 mod input;
 mod output;
@@ -15,6 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
 use bulwark_messages::document::{DocumentState, JobDocument};
 use futures::{StreamExt, stream};
@@ -29,10 +30,17 @@ use crate::{
     runtime::listen_for_termination,
 };
 
-/// The exit code of a finished run in which some check has no verdict, as for `bulwark submit`.
+/// The exit code of a finished run in which some check has no complete verdict, as for `bulwark submit`.
 const NO_VERDICT_EXIT_CODE: u8 = 3;
-/// The jobs of one check, of which all but the last have expired and cost no fee.
+/// The jobs of one check in one run, of which all but the last have expired and cost no fee.
 const MAX_JOB_COUNT: u32 = 3;
+/// The reasons of a 424 that end with a contributor's outage.
+const OUTAGE_REASONS: [&str; 4] = [
+    "no_answer",
+    "source_unavailable",
+    "storage_failed",
+    "deadline_passed",
+];
 /// The interval between syncs of the results, and the mean delay before a retry.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between lines of progress without a terminal.
@@ -40,7 +48,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Run the same command again to resume. Exits with 3 if a check was refused, failed or expired."
+    after_help = "Run the same command again to resume. Exits with 3 if a check has no complete verdict."
 )]
 pub struct BatchArguments {
     /// A CSV file with a header, or a body of POST /v1/checks on each line.
@@ -54,7 +62,7 @@ pub struct BatchArguments {
     /// The most checks in flight.
     #[arg(long, value_name = "N", default_value_t = 512, value_parser = clap::value_parser!(u16).range(1..=8192))]
     concurrency: u16,
-    /// Stops if a check gets only errors or status 503 for this long.
+    /// Stops if a check gets only errors, status 503 or the outage of a bank for this long.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     retry_seconds: u64,
     #[command(flatten)]
@@ -68,12 +76,14 @@ struct Check {
     id: CheckId,
     line_number: u64,
     request: Box<RawValue>,
+    /// Earlier runs have the results of the lower numbers.
+    first_job_number: u32,
 }
 
 /// The agent's last word on a check.
 enum Answer {
-    /// A terminal job document, parsed and as it was received.
-    Job(Box<JobDocument>, Map<String, Value>),
+    /// The number in the job's key, and its terminal document, parsed and as it was received.
+    Job(u32, Box<JobDocument>, Map<String, Value>),
     /// A problem document. Nothing was saved.
     Refusal(Value),
 }
@@ -101,6 +111,7 @@ pub async fn run_batch(arguments: BatchArguments) -> anyhow::Result<ExitCode> {
             id,
             line_number,
             request,
+            first_job_number: 1,
         });
     }
     let check_count = checks.len();
@@ -108,7 +119,7 @@ pub async fn run_batch(arguments: BatchArguments) -> anyhow::Result<ExitCode> {
         let repeated_count = row_count - check_count;
         eprintln!("skipping the rows that repeat an earlier row: {repeated_count}");
     }
-    let mut summary = (output.read_results(|id| checks.remove(id).is_some()))
+    let mut summary = (output.resume_checks(&mut checks))
         .with_context(|| format!("--output {}", directory.display()))?;
     let finished_count = check_count - checks.len();
     if checks.is_empty() {
@@ -182,31 +193,40 @@ async fn record_answers(
 
 impl Sender {
     async fn run_check(&self, check: &Check) -> anyhow::Result<Answer> {
-        let mut job_number = 1;
+        let (mut job_number, mut expired_count) = (check.first_job_number, 0);
         loop {
-            let key = format!("batch-{}-{job_number}", hex::encode(check.id));
-            let answer = (self.run_job(&key, &check.request).await)
+            let answer = (self.run_job(check, job_number).await)
                 .with_context(|| format!("line {}", check.line_number))?;
-            let is_expired =
-                matches!(&answer, Answer::Job(job, _) if job.state == DocumentState::Expired);
-            if !is_expired || job_number == MAX_JOB_COUNT {
+            let needs_next_job = match &answer {
+                Answer::Job(_, job, _) if job.state == DocumentState::Expired => {
+                    expired_count += 1;
+                    expired_count < MAX_JOB_COUNT
+                }
+                Answer::Job(..) => false,
+                Answer::Refusal(problem) => problem["code"] == "outcome_lost",
+            };
+            if !needs_next_job {
                 return Ok(answer);
             }
-            job_number += 1;
+            job_number = job_number.saturating_add(1);
         }
     }
 
-    /// Repeats `request` under `key` until its job is terminal or it is refused for good.
-    async fn run_job(&self, key: &str, request: &RawValue) -> anyhow::Result<Answer> {
-        let mut answered_at = Instant::now();
+    /// Repeats `check` under one key until its job is terminal or it is refused for good.
+    async fn run_job(&self, check: &Check, job_number: u32) -> anyhow::Result<Answer> {
+        let key = format!("batch-{}-{job_number}", hex::encode(check.id));
+        let mut failing_since = None;
         loop {
             let index = self.client_index.get();
-            let cause = match self.clients[index].submit_and_wait(key, request).await {
+            let cause = match self.clients[index]
+                .submit_and_wait(&key, &check.request)
+                .await
+            {
                 Ok((StatusCode::ACCEPTED, members)) => {
                     let document: JobDocument = serde_json::from_value(members.clone().into())
                         .context("the agent's job document is malformed")?;
                     if document.state.is_terminal() {
-                        return Ok(Answer::Job(document.into(), members));
+                        return Ok(Answer::Job(job_number, document.into(), members));
                     }
                     None
                 }
@@ -217,7 +237,11 @@ impl Sender {
                         "the agent answers {status}: {}",
                         detail.unwrap_or("no detail").escape_debug()
                     );
+                    let reason = problem.get("reason").and_then(Value::as_str);
                     match status.as_u16() {
+                        424 if reason.is_some_and(|reason| OUTAGE_REASONS.contains(&reason)) => {
+                            Some(cause)
+                        }
                         400 | 409 | 410 | 413 | 422 | 424 => {
                             return Ok(Answer::Refusal(problem.into()));
                         }
@@ -229,10 +253,11 @@ impl Sender {
             };
             match cause {
                 Some(cause) => {
-                    ensure!(answered_at.elapsed() < self.retry_timeout, cause);
+                    let started_at = failing_since.get_or_insert_with(Instant::now);
+                    ensure!(started_at.elapsed() < self.retry_timeout, cause);
                     self.client_index.set((index + 1) % self.clients.len());
                 }
-                None => answered_at = Instant::now(),
+                None => failing_since = None,
             }
             let delay = TICK_INTERVAL.mul_f64(rand::rng().random_range(0.5..1.5));
             tokio::time::sleep(delay).await;

@@ -81,7 +81,8 @@ enum Command {
 
 fn main() -> ExitCode {
     run_command(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // This one ignores a closed pipe.
+        anstream::eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
 }

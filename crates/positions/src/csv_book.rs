@@ -7,7 +7,7 @@ mod id_cell;
 mod pass;
 mod plain_columns;
 mod profile;
-mod records;
+pub(crate) mod records;
 mod row_count;
 mod rows;
 mod summary;

@@ -19,6 +19,7 @@ pub use contract::{
     BORROWER_COLUMN, BookError, BookRules, ControlRecord, LOAN_COLUMN, LoanFault, LoanKey, LoanRow,
     check_age,
 };
+pub use csv_book::records::{Field, QuoteError, RecordReader};
 pub use csv_book::{CsvBook, CsvError, CsvStatistics};
 pub use csv_file::{BookGuard, CsvFile, get_staged_path};
 pub use lookup::{FundedLoan, Lookup, LookupRequest};

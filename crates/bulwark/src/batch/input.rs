@@ -3,10 +3,11 @@
 //! Invariant: a file with any malformed row gives no request, and no column is ignored, since a misspelled optional
 //! amount would change verdicts.
 
-use std::{fs, path::Path};
+use std::{borrow::Cow, fs, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use bulwark_messages::document::CheckRequest;
+use bulwark_positions::RecordReader;
 use bulwark_types::options::Priority;
 use encoding_rs::{Encoding, UTF_8};
 use serde_json::{Value, json, value::RawValue};
@@ -87,37 +88,37 @@ fn visit_csv_rows(
     text: &str,
     mut visit: impl FnMut(u64, anyhow::Result<CheckRequest>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    // The reader's line numbers count only line feeds, and are one too low after a carriage return.
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let delimiter = (text.bytes().find(|byte| DELIMITERS.contains(byte))).unwrap_or(b',');
-    let mut reader = csv::ReaderBuilder::new()
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .trim(csv::Trim::All)
-        .from_reader(text.as_bytes());
-    let mut columns = None;
-    for record in reader.records() {
-        let record = record?;
-        if record.iter().all(str::is_empty) || (columns.is_none() && &record[0] == "sep=") {
+    let mut reader = RecordReader::new(text.as_bytes(), delimiter);
+    let (mut columns, mut line_number) = (None, 1);
+    loop {
+        let previous_start = reader.start;
+        let has_record = reader.read_record();
+        line_number += text[previous_start..reader.start].matches('\n').count() as u64;
+        if !has_record.with_context(|| format!("line {line_number}"))? {
+            return Ok(());
+        }
+        let cells = Vec::from_iter(reader.fields.iter().map(|field| field.decode_text()));
+        if reader.fields.iter().all(|field| field.is_blank())
+            || (columns.is_none() && cells[0] == "sep=")
+        {
             continue;
         }
-        let Some(columns) = &columns else {
-            columns = Some(parse_header(&record)?);
-            continue;
-        };
-        let position = record.position().context("a record has no position")?;
-        let skipped_lines = text[position.byte() as usize..].bytes();
-        let skipped_count = skipped_lines.take_while(|&byte| byte == b'\n').count();
-        let line_number = position.line() + skipped_count as u64;
-        visit(line_number, parse_row(columns, &record))?;
+        ensure!(
+            reader.split_lines().is_none(),
+            "line {line_number}: a quoted cell contains a line break; a quote is not closed"
+        );
+        match &columns {
+            None => columns = Some(parse_header(&cells)?),
+            Some(columns) => visit(line_number, parse_row(columns, &cells))?,
+        }
     }
-    Ok(())
 }
 
-fn parse_header(record: &csv::StringRecord) -> anyhow::Result<Vec<String>> {
+fn parse_header(cells: &[Cow<str>]) -> anyhow::Result<Vec<String>> {
     let columns = Vec::from_iter(
-        record
+        cells
             .iter()
             .map(|name| name.to_lowercase().replace(' ', "_")),
     );
@@ -142,11 +143,11 @@ fn parse_header(record: &csv::StringRecord) -> anyhow::Result<Vec<String>> {
     Ok(columns)
 }
 
-fn parse_row(columns: &[String], record: &csv::StringRecord) -> anyhow::Result<CheckRequest> {
+fn parse_row(columns: &[String], cells: &[Cow<str>]) -> anyhow::Result<CheckRequest> {
     let mut request = json!({"application": {}});
-    for index in 0..columns.len().max(record.len()) {
+    for index in 0..columns.len().max(cells.len()) {
         let column = columns.get(index).map_or("", String::as_str);
-        match (column, record.get(index).unwrap_or_default()) {
+        match (column, cells.get(index).map_or("", |cell| cell)) {
             (_, "") => ensure!(!REQUIRED_COLUMNS.contains(&column), "{column} is empty"),
             ("", _) => bail!("cell {} has no column; is a delimiter unquoted?", index + 1),
             ("co_borrower_id", cell) => request["co_borrower_ids"] = json!([cell]),
@@ -159,6 +160,15 @@ fn parse_row(columns: &[String], record: &csv::StringRecord) -> anyhow::Result<C
             (_, cell) => request[column] = Value::from(cell),
         }
     }
+    // An unquoted delimiter moves a required last cell out of the columns, so empty cells after one hide none.
+    let last_name = columns.iter().rfind(|name| !name.is_empty());
+    ensure!(
+        cells.len() == columns.len()
+            || last_name.is_some_and(|name| REQUIRED_COLUMNS.contains(&name.as_str())),
+        "the row has {} cells, but the header has {}; is a delimiter unquoted?",
+        cells.len(),
+        columns.len()
+    );
     Ok(serde_json::from_value(request)?)
 }
 
@@ -195,8 +205,25 @@ mod tests {
     #[test]
     fn error_names_the_line_and_the_column() {
         let add_column = |name| CSV.replacen('\n', &format!(",{name}\n"), 1);
-        let files: [(Vec<u8>, &str); 11] = [
+        let header = add_column("reference").replace("b-1,650000,0,0\n", "");
+        let files: [(Vec<u8>, &str); 15] = [
             (Vec::new(), "no checks"),
+            (
+                format!("{header}b-1,650000,0,480,000,").into(),
+                "line 2: the row has 6 cells",
+            ),
+            (
+                format!("{header}b-1,650000,0,480,000\nb-2,650000,0,0").into(),
+                "line 3: the row has 4 cells",
+            ),
+            (
+                format!("{header}\nb-1,1,0,0,\"a\nb-2,1,0,0,b\n").into(),
+                "line 3: a quote is not closed",
+            ),
+            (
+                format!("{header}b-1,1,0,0,\"a\nb-2,1,0,0,b\"\n").into(),
+                "line 2: a quoted cell contains a line break",
+            ),
             (b"borrower_id\nM\xfcller".into(), "not UTF-8"),
             (b"[{}]".into(), "jq -c"),
             (b"b-1,650000,0,0".into(), "no column borrower_id"),

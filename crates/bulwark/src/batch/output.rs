@@ -1,12 +1,13 @@
 //! The directory of one run of `bulwark batch`: its ID, its results and its refusals.
 //!
 //! Invariant: the run ID is durable before any result exists, and one process uses the directory at a time. A lost
-//! result costs only a repeated request.
+//! result costs only a repeated request, and no line leaves the results before it is durable in another file.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     fs::{self, File, TryLockError},
-    io::{BufRead, BufReader, BufWriter, ErrorKind, Write},
+    io::{BufWriter, ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -18,16 +19,18 @@ use hex::FromHex;
 use serde::Deserialize;
 use serde_json::{Map, value::RawValue};
 
-use super::{Answer, Check, CheckId};
+use super::{Answer, Check, CheckId, MAX_JOB_COUNT};
 
 const RUN_ID_FILE: &str = "run-id";
 const RESULTS_FILE: &str = "results.jsonl";
+const REPLACED_FILE: &str = "replaced.jsonl";
 const REFUSALS_FILE: &str = "refusals.jsonl";
 
 pub struct OutputDirectory {
     path: PathBuf,
     run_id: [u8; 32],
-    /// Holds the lock.
+    /// The directory itself, which is locked.
+    _lock: File,
     results: BufWriter<File>,
     /// Those of this process, since each one repeats the refused checks.
     refusals: BufWriter<File>,
@@ -44,6 +47,24 @@ pub struct Summary {
     refused: u64,
 }
 
+/// A line of the results.
+struct SavedResult {
+    id: CheckId,
+    job_number: u32,
+    document: JobDocument,
+}
+
+fn has_complete_verdict(document: &JobDocument) -> bool {
+    (document.verdict.as_ref()).is_some_and(|verdict| verdict.complete != Some(false))
+}
+
+/// Splits `bytes` into lines without their outer whitespace, and omits the empty ones.
+fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    let lines = bytes.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
+    lines.filter(|line| !line.is_empty())
+}
+
 fn open_private_file(path: &Path) -> anyhow::Result<File> {
     let mut options = File::options();
     options.read(true).append(true).create(true).mode(0o600);
@@ -53,11 +74,12 @@ fn open_private_file(path: &Path) -> anyhow::Result<File> {
 impl OutputDirectory {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         create_directory(path)?;
-        let results = open_private_file(&path.join(RESULTS_FILE))?;
-        match results.try_lock() {
+        let lock = File::open(path)?;
+        match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another `bulwark batch` is using it"),
             result => result?,
         }
+        let results = open_private_file(&path.join(RESULTS_FILE))?;
         let run_id = match fs::read_to_string(path.join(RUN_ID_FILE)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 ensure!(
@@ -77,6 +99,7 @@ impl OutputDirectory {
         Ok(Self {
             path: path.to_owned(),
             run_id,
+            _lock: lock,
             results: BufWriter::new(results),
             refusals: BufWriter::new(refusals),
         })
@@ -87,36 +110,72 @@ impl OutputDirectory {
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
-    /// Counts the results that `is_in_input`, and truncates the file at the first line that a crash has damaged.
-    pub fn read_results(
-        &mut self,
-        mut is_in_input: impl FnMut(&CheckId) -> bool,
-    ) -> anyhow::Result<Summary> {
+    fn parse_result(&self, line: &[u8]) -> Option<SavedResult> {
         #[derive(Deserialize)]
         struct SavedRequest<'a> {
             #[serde(borrow)]
             request: &'a RawValue,
+            job_number: Option<u32>,
         }
 
-        let file = self.results.get_ref();
-        let (mut reader, mut line) = (BufReader::new(file), Vec::new());
-        let (mut summary, mut valid_length) = (Summary::default(), 0);
-        while reader.read_until(b'\n', &mut line)? > 0
-            && line.ends_with(b"\n")
-            && let Ok(SavedRequest { request }) = serde_json::from_slice(&line)
-            && let Ok(document) = serde_json::from_slice(&line)
-        {
-            if is_in_input(&self.derive_check_id(request)) {
-                summary.count_job(&document);
-            }
-            valid_length += line.len() as u64;
-            line.clear();
+        let saved: SavedRequest = serde_json::from_slice(line).ok()?;
+        Some(SavedResult {
+            id: self.derive_check_id(saved.request),
+            // 28eb9ef9 stored no number, and used none above this one.
+            job_number: saved.job_number.unwrap_or(MAX_JOB_COUNT),
+            document: serde_json::from_slice(line).ok()?,
+        })
+    }
+
+    /// Removes the `checks` that have a complete verdict, and counts them. The others get their next job number, and
+    /// their results move to [`REPLACED_FILE`], as do damaged lines.
+    pub fn resume_checks(
+        &mut self,
+        checks: &mut BTreeMap<CheckId, Check>,
+    ) -> anyhow::Result<Summary> {
+        let (results_path, replaced_path) =
+            (self.path.join(RESULTS_FILE), self.path.join(REPLACED_FILE));
+        let (results, mut summary) = (fs::read(&results_path)?, Summary::default());
+        let mut replaced = match fs::read(&replaced_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            bytes => bytes?,
+        };
+        let (mut kept, replaced_length) = (Vec::new(), replaced.len());
+        for line in split_lines(&results) {
+            let is_kept = match self.parse_result(line) {
+                Some(result) if has_complete_verdict(&result.document) => {
+                    if checks.remove(&result.id).is_some() {
+                        summary.count_job(&result.document);
+                    }
+                    true
+                }
+                Some(result) => !checks.contains_key(&result.id),
+                None => {
+                    anstream::eprintln!(
+                        "moving a damaged line of {RESULTS_FILE} to {REPLACED_FILE}"
+                    );
+                    false
+                }
+            };
+            let destination = if is_kept { &mut kept } else { &mut replaced };
+            destination.extend(line.iter().chain(b"\n"));
         }
-        if !line.is_empty() {
-            eprintln!(
-                "{RESULTS_FILE} is damaged from byte {valid_length}; fetching those results again"
-            );
-            file.set_len(valid_length)?;
+        for result in split_lines(&replaced).filter_map(|line| self.parse_result(line)) {
+            // A complete verdict that an edit has put here is fetched again, without a fee.
+            if let Some(check) = checks.get_mut(&result.id)
+                && !has_complete_verdict(&result.document)
+            {
+                check.first_job_number = check
+                    .first_job_number
+                    .max(result.job_number.saturating_add(1));
+            }
+        }
+        if replaced.len() > replaced_length {
+            replace_private_file(&replaced_path, &replaced)?;
+        }
+        if kept != results {
+            replace_private_file(&results_path, &kept)?;
+            self.results = BufWriter::new(open_private_file(&results_path)?);
         }
         Ok(summary)
     }
@@ -126,20 +185,24 @@ impl OutputDirectory {
         struct Line<'a> {
             line: u64,
             request: &'a RawValue,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            job_number: Option<u32>,
             #[serde(flatten)]
             members: Map<String, serde_json::Value>,
         }
 
-        let (writer, members) = match answer {
-            Answer::Job(_, members) => (&mut self.results, members),
+        let (writer, job_number, members) = match answer {
+            Answer::Job(job_number, _, members) => (&mut self.results, Some(job_number), members),
             Answer::Refusal(problem) => (
                 &mut self.refusals,
+                None,
                 Map::from_iter([("problem".into(), problem)]),
             ),
         };
         let mut bytes = serde_json::to_vec(&Line {
             line: check.line_number,
             request: &check.request,
+            job_number,
             members,
         })?;
         bytes.push(b'\n');
@@ -168,7 +231,7 @@ impl OutputDirectory {
 impl Summary {
     pub fn count_answer(&mut self, answer: &Answer) {
         match answer {
-            Answer::Job(document, _) => self.count_job(document),
+            Answer::Job(_, document, _) => self.count_job(document),
             Answer::Refusal(_) => self.refused += 1,
         }
     }
@@ -184,7 +247,7 @@ impl Summary {
     }
 
     pub fn has_all_verdicts(&self) -> bool {
-        self.failed + self.expired + self.refused == 0
+        self.incomplete + self.failed + self.expired + self.refused == 0
     }
 }
 

@@ -10,8 +10,10 @@ use memchr::{memchr, memchr2, memrchr2};
 /// A record violates the quoting rules of RFC 4180.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
 pub enum QuoteError {
+    /// The text ends inside a quoted field.
     #[error("a quote is not closed")]
     Unclosed,
+    /// Neither a delimiter nor a line break follows a quoted field.
     #[error("text follows a closing quote; a quote is not closed, or not doubled inside a field")]
     TextAfterQuote,
 }
@@ -19,6 +21,7 @@ pub enum QuoteError {
 /// A field without its padding and enclosing quotes.
 #[derive(Clone, Copy)]
 pub struct Field<'a> {
+    /// Its bytes, in which a quote is still doubled.
     pub bytes: &'a [u8],
     is_quoted: bool,
 }
@@ -45,6 +48,7 @@ impl<'a> Field<'a> {
         }
     }
 
+    /// Returns whether the field has no text.
     pub fn is_blank(self) -> bool {
         // DOS programs end a file with the character SUB.
         matches!(&*self.decode_text(), "" | "\x1a")
@@ -65,6 +69,7 @@ pub struct RecordReader<'a> {
 }
 
 impl<'a> RecordReader<'a> {
+    /// Starts before the first record.
     pub fn new(text: &'a [u8], delimiter: u8) -> Self {
         Self {
             text,
