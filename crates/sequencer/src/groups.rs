@@ -56,7 +56,9 @@ pub(crate) struct Groups {
 }
 
 impl Groups {
-    pub fn apply_views(&mut self, views: Vec<GroupView>, now: Timestamp) {
+    /// Omits the draining groups, whose key shares may have leaked.
+    pub fn apply_views(&mut self, mut views: Vec<GroupView>, now: Timestamp) {
+        views.retain(|view| !view.facts.is_draining);
         let unusable_count = self.unusable_groups.len();
         (self.unusable_groups).retain(|_, time| now < time.add_ms(UNUSABLE_GROUP_LIFETIME_MS));
         self.has_changed |= unusable_count != self.unusable_groups.len()
@@ -73,13 +75,11 @@ impl Groups {
     fn list_eligible_groups(&self, submitter: BankId) -> impl Iterator<Item = &GroupFacts> + Clone {
         let get_tier = move |facts: &GroupFacts| {
             let is_operated = facts.operators.contains(&submitter);
-            (facts.is_draining, !facts.is_available, is_operated)
+            (!facts.is_available, is_operated)
         };
         let best_tier = self.list_facts().map(get_tier).min();
-        self.list_facts().filter(move |facts| {
-            let (is_draining, _, is_operated) = get_tier(facts);
-            best_tier.is_some_and(|best| (is_draining, is_operated) <= (best.0, best.2))
-        })
+        (self.list_facts())
+            .filter(move |facts| best_tier.is_some_and(|best| get_tier(facts).1 <= best.1))
     }
 
     /// Returns whether `bank` has found each group unusable that could evaluate the job of `header`.

@@ -42,6 +42,15 @@ fn submitter_gets_its_own_group_only_while_no_other_is_available() {
 }
 
 #[test]
+fn draining_group_gets_no_row_even_if_no_other_is_running() {
+    let mut world = World::new(1, 2);
+    world.view.groups[0].facts.is_draining = true;
+    assert_group(&mut world, 1);
+    world.view.groups.pop();
+    assert!(world.run_check().1.is_err());
+}
+
+#[test]
 fn submitter_cannot_reach_its_own_group_by_refusing_the_others() {
     let mut world = World::new(1, 3);
     world.view.groups[0].facts.operators[3] = SUBMITTER;
