@@ -5,6 +5,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 
 ## Start here
 
+- [Where the time goes on 400 workers](where-the-time-goes.md)
 - [The batch as the unit of work](batch-protocol.md)
 - [The leader's scheduler](admission-scheduler.md)
 - [Batches on the slice](slice-runs.md)
