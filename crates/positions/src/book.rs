@@ -239,6 +239,14 @@ impl Book {
         (self.totals.positive_amounts).map(|(sum, count)| sum.checked_div(count.into()))
     }
 
+    /// Returns the amounts of `loan`, which are 0 unless the book has it as usable.
+    pub(crate) fn get_loan_amounts(&self, loan: LoanKey) -> [u64; VALUE_COUNT] {
+        (self.find_holdings(loan).first())
+            .map(|holding| self.amount_rules.build_position(holding.amounts))
+            .filter(Position::is_usable)
+            .map_or_else(Default::default, |position| position.get_amounts())
+    }
+
     /// Checks that the current rows have the count and the totals of `control`.
     pub fn check_control(&self, control: &ControlRecord) -> Result<(), BookError> {
         let (expected, actual) = (control.row_count, self.get_row_count() as u64);

@@ -4,6 +4,8 @@
 //! has every transaction that was committed before the lookup. Otherwise it is at most `max_age_seconds` old.
 
 mod barrier;
+mod branch_samples;
+mod branches;
 mod catalog;
 mod change_log;
 mod changes;
@@ -22,8 +24,11 @@ mod hosts;
 mod keys;
 mod layout;
 mod lineage;
+mod loan_query;
 mod mirror;
 mod node_tree;
+mod numeric_ids;
+mod plans;
 mod snapshot;
 mod table_names;
 mod terms;
@@ -31,6 +36,7 @@ mod timelines;
 mod timing;
 mod tls;
 mod units;
+mod unusable_amounts;
 
 use std::{
     path::{Path, PathBuf},
@@ -46,10 +52,11 @@ pub use self::commands::PostgresqlCommands;
 pub(crate) use self::mirror::register_counters;
 use self::{
     barrier::Barrier,
+    change_log::prune_changes,
     future_books::FutureBookFile,
-    health::HealthChecker,
+    health::{HealthChecker, HostList},
     hosts::Hosts,
-    mirror::{HostList, Mirror},
+    mirror::Mirror,
     timing::{DEFAULT_SNAPSHOT_INTERVAL, POLL_INTERVAL, RETRY_DELAY},
 };
 use crate::{
@@ -174,12 +181,15 @@ impl PostgresqlSource {
             context.clone(),
             barrier.clone(),
             topology.clone(),
-            hosts,
+            hosts.clone(),
             version_sender,
         );
         let mut tasks = JoinSet::new();
         tasks.spawn(check_hosts_forever(context.clone(), host_sender));
         tasks.spawn(mirror.run_forever());
+        if config.mode == PostgresqlMode::Follow {
+            tasks.spawn(prune_forever(context.clone(), hosts));
+        }
         Ok(Self {
             context,
             barrier,
@@ -214,6 +224,25 @@ impl PostgresqlSource {
     /// Returns the version of the book, which has one only in the mode `snapshots`.
     pub fn subscribe_versions(&self) -> watch::Receiver<BookVersions> {
         self.versions.clone()
+    }
+}
+
+/// The log grows with the bank's writes, so this does not depend on a valid book.
+async fn prune_forever(context: Arc<SourceContext>, hosts: watch::Receiver<HostList>) {
+    loop {
+        let primary = hosts.borrow().iter().flatten().next().copied();
+        let Some(primary) = primary else {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        };
+        let prune = async {
+            let connection = context.hosts.list[primary.index].open_connection().await?;
+            prune_changes(&connection, &context.config.change_log_schema).await
+        };
+        if let Err(error) = prune.await {
+            tracing::warn!(error = format!("{error:#}"), "cannot prune the change log");
+        }
+        sleep(context.snapshot_interval).await;
     }
 }
 

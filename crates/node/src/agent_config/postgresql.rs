@@ -1,6 +1,7 @@
 //! The settings of a PostgreSQL position source.
 
 use std::{
+    collections::BTreeMap,
     num::{NonZeroU32, NonZeroU64},
     path::PathBuf,
 };
@@ -33,6 +34,9 @@ pub struct PostgresqlConfig {
     pub mode: PostgresqlMode,
     /// Confirms the unit of each amount. A source does not start without it.
     pub expected_mean_cents: Option<ExpectedMeans>,
+    /// Replaces `expected_mean_cents` for the `UNION` branch whose `loan_id` is from a table, named with its schema.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub expected_mean_cents_by_table: BTreeMap<String, ExpectedMeans>,
     /// The schema of the SQL that `bulwark book print-sql` prints.
     #[serde(default = "get_default_change_log_schema")]
     pub change_log_schema: String,

@@ -10,7 +10,7 @@ const NAME_QUERY: &str = "
     FROM pg_class WHERE oid = to_regclass($1)";
 /// A domain has the output function of its base type.
 const COLUMN_QUERY: &str = "
-    SELECT attname::text, format('%s.%I', typnamespace::regnamespace, typname), typoutput::text
+    SELECT attname::text, format('%s.%I', typnamespace::regnamespace, typname), typoutput::text, attnum
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
     WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
@@ -21,6 +21,13 @@ const USED_COLUMN_QUERY: &str = "
         SELECT 'pg_rewrite'::regclass::oid, oid FROM pg_rewrite WHERE ev_class = ANY ($1::oid[]) AND ev_type = '1'
         UNION ALL SELECT 'pg_proc'::regclass::oid, unnest($2::oid[]))
     ORDER BY 3, 4";
+/// Such an index can miss rows, which then look deleted.
+const OUTDATED_INDEX_QUERY: &str = "
+    SELECT indexrelid::regclass::text FROM pg_index JOIN pg_collation ON pg_collation.oid = ANY (indcollation)
+    WHERE indrelid = ANY ($1::oid[]) AND CASE collprovider
+        WHEN 'd' THEN (SELECT datcollversion <> pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database())
+        ELSE collversion <> pg_collation_actual_version(pg_collation.oid) END
+    LIMIT 1";
 
 /// A column that a view or a function reads. It keeps doing so after the column is renamed.
 pub struct UsedColumn {
@@ -38,17 +45,37 @@ pub fn format_array(numbers: impl IntoIterator<Item = impl ToString>) -> String 
     )
 }
 
+/// Returns the SQL arrays of the OIDs of the relations and of the functions.
+pub fn format_oids(objects: &[&Dependency]) -> [String; 2] {
+    [false, true].map(|is_function| {
+        let selected = (objects.iter()).filter(|object| object.kind.is_function() == is_function);
+        format_array(selected.map(|object| object.oid))
+    })
+}
+
+/// Fails if a table of `objects` has an index that another version of its collation has sorted.
+pub async fn check_collation_versions(
+    connection: &Connection,
+    objects: &[&Dependency],
+) -> Result<()> {
+    let [relations, _] = format_oids(objects);
+    match &connection
+        .query_rows(OUTDATED_INDEX_QUERY, &[&relations])
+        .await?[..]
+    {
+        [] => Ok(()),
+        [index, ..] => bail!(
+            "the index {} has an outdated collation version, so it can miss loans; run REINDEX DATABASE, and then REFRESH COLLATION VERSION with ALTER DATABASE, or REFRESH VERSION with ALTER COLLATION",
+            index.try_get::<_, &str>(0)?
+        ),
+    }
+}
+
 pub async fn list_used_columns(
     connection: &Connection,
-    dependencies: &[Dependency],
+    objects: &[&Dependency],
 ) -> Result<Vec<UsedColumn>> {
-    let [relations, functions] = [false, true].map(|is_function| {
-        format_array(
-            (dependencies.iter())
-                .filter(|object| object.kind.is_function() == is_function)
-                .map(|object| object.oid),
-        )
-    });
+    let [relations, functions] = format_oids(objects);
     let rows = connection
         .query_rows(USED_COLUMN_QUERY, &[&relations, &functions])
         .await?;
@@ -79,6 +106,7 @@ pub struct Column {
     /// With its schema, and quoted for SQL.
     pub type_name: String,
     pub output_function: String,
+    pub number: i16,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,6 +142,8 @@ pub struct Dependency {
     pub kind: ObjectKind,
     /// It was truncated or rewritten after the transaction's snapshot, to which it then looks empty.
     pub is_rewritten: bool,
+    /// It is a function whose SQL body names a relation.
+    pub has_query: bool,
 }
 
 impl Dependency {
@@ -155,6 +185,7 @@ impl Relation {
                     name: row.try_get(0)?,
                     type_name: row.try_get(1)?,
                     output_function: row.try_get(2)?,
+                    number: row.try_get(3)?,
                 })
             })
             .collect()
@@ -184,6 +215,7 @@ impl Relation {
                     other => bail!("unknown kind of dependency: {other}"),
                 },
                 is_rewritten: row.try_get(6)?,
+                has_query: row.try_get(7)?,
             })
         };
         rows.iter().map(parse_row).collect()

@@ -11,22 +11,26 @@ use regex::{Captures, Regex};
 use serde_json::{Value, json};
 
 use super::{
-    catalog::{Dependency, ObjectKind, format_array},
-    connection::{Connection, format_settings},
-    definitions::Definitions,
-    determinism::check_determinism,
+    catalog::{Dependency, ObjectKind, check_collation_versions, format_array, list_used_columns},
+    connection::{Connection, DISABLE_TRANSACTION_TIMEOUT, format_settings},
+    determinism::{check_determinism, list_used_virtual_columns},
     keys::{Key, derive_keys},
     layout::Layout,
+    loan_query::{ReadStrategy, format_null_id_condition},
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
 };
 use crate::config::PostgresqlConfig;
 
 /// Changes with the interface between the agent and the installed SQL.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// A transaction that changes more rows logs the need for a snapshot, and then nothing.
 const MAX_TRANSACTION_CHANGE_COUNT: u32 = 100_000;
 /// A read that finds this many changes asks for a snapshot, which is then faster.
 const MAX_READ_CHANGE_COUNT: u32 = 500_000;
+/// A row with longer keys logs the need for a snapshot, since an index entry has at most 2,704 bytes.
+const MAX_KEY_BYTE_COUNT: u32 = 2000;
+/// `FirstNormalObjectId`: no DDL alters a type with a lower OID.
+const FIRST_USER_OID: u32 = 16_384;
 /// Delimits the bodies of the installed functions.
 const DOLLAR_QUOTE: &str = "$bulwark$";
 const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config node.toml` prints";
@@ -34,13 +38,6 @@ const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config 
 const TRIGGER_QUERY: &str = "
     SELECT tgrelid, proname::text FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
     WHERE pronamespace = $1::regnamespace AND tgenabled = 'A' AND tgtype = 29 AND tgqual IS NULL AND tgattr = ''";
-/// An index that was sorted by another version of a collation can miss rows, which then look deleted.
-const OUTDATED_INDEX_QUERY: &str = "
-    SELECT indexrelid::regclass::text FROM pg_index JOIN pg_collation ON pg_collation.oid = ANY (indcollation)
-    WHERE indrelid = ANY ($1::oid[]) AND CASE collprovider
-        WHEN 'd' THEN (SELECT datcollversion <> pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database())
-        ELSE collversion <> pg_collation_actual_version(pg_collation.oid) END
-    LIMIT 1";
 const OBJECT_QUERY: &str = "
     SELECT to_regclass($1 || '.loan_changes')::oid,
         ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace($1) ORDER BY oid)";
@@ -52,7 +49,8 @@ pub struct ChangeLog<'a> {
     /// The tables that the relation names. A change of one without keys needs a snapshot.
     tables: Vec<(&'a Dependency, BTreeSet<Key>)>,
     reads_date: bool,
-    alterable_type_oids: BTreeSet<u32>,
+    /// The table's OID and the number of each column that the fingerprint covers.
+    columns: BTreeSet<(u32, i16)>,
 }
 
 impl<'a> ChangeLog<'a> {
@@ -82,18 +80,23 @@ impl<'a> ChangeLog<'a> {
         }
         ensure!(
             layout.has_independent_control
-                || layout.control_query.changed_loans_query.is_some()
+                || layout.control_query.subtotal_cells.is_some()
                 || config.compare_totals_at_snapshots_only,
             "the control relation sums the loans' own tables, which is too slow for each read; remove its aggregates, and give it a row for each loan, with the column loan_id"
         );
-        let definitions = Definitions::read(connection, &objects).await?;
-        let reads_date = check_determinism(&definitions, &layout.dependencies).with_context(|| {
+        let used_columns = list_used_columns(connection, &objects).await?;
+        let virtual_columns = list_used_virtual_columns(layout, &used_columns);
+        let reads_date = (check_determinism(connection, layout, &virtual_columns).await).with_context(|| {
             format!(
                 "{} can change without a write, so it cannot be followed; use current_date or a value that is stored in a table, or set mode = \"snapshots\" and max_age_seconds",
                 relation.name
             )
         })?;
-        let mut keys = derive_keys(&definitions, &objects, &layout.list_followed_relations())?;
+        let mut keys = derive_keys(
+            &layout.definitions,
+            &objects,
+            &layout.list_followed_relations(),
+        )?;
         let tables = (objects.into_iter())
             .filter(|object| object.kind == ObjectKind::Table && object.oid == object.root_oid)
             .map(|table| (table, keys.remove(&table.oid).unwrap_or_default()));
@@ -102,7 +105,15 @@ impl<'a> ChangeLog<'a> {
             schema: &config.change_log_schema,
             tables: tables.collect(),
             reads_date,
-            alterable_type_oids: definitions.alterable_type_oids,
+            columns: (used_columns
+                .iter()
+                .map(|column| (column.table_oid, column.number)))
+            .chain(
+                virtual_columns
+                    .iter()
+                    .map(|column| (column.relation_oid, column.number)),
+            )
+            .collect(),
         };
         ensure!(
             !change_log
@@ -119,7 +130,7 @@ impl<'a> ChangeLog<'a> {
     pub fn list_reload_causes(&self) -> Vec<String> {
         let describe_table = |(table, keys): &(&Dependency, BTreeSet<Key>)| match keys.is_empty() {
             false => format!(
-                "a change of {table} affects too many loans, or a row whose key is NULL or cannot be computed"
+                "a change of {table} affects too many loans, or a row whose key cannot be computed"
             ),
             true => format!("{table} has changed, and has no key"),
         };
@@ -143,6 +154,7 @@ impl<'a> ChangeLog<'a> {
             .filter(|object| object.oid == object.root_oid);
         let columns = (self.layout.used_columns.iter())
             .map(|column| format!("{}.{}", column.table_name, column.name));
+        let control = &self.layout.control_query;
         json!({
             "used_names": BTreeSet::from_iter(objects.map(Dependency::to_string).chain(columns)),
             "text_settings": self.layout.text_settings,
@@ -150,94 +162,112 @@ impl<'a> ChangeLog<'a> {
             "relation": self.layout.relation.name,
             "columns": self.layout.columns.cells,
             "loan_id_type": self.layout.columns.loan_id_type,
-            "control": self.layout.control_query.changed_loans_query,
+            "control": (control.subtotal_cells.as_ref()).map(|cells| [&control.relation_name, cells]),
+            "branches": Vec::from_iter(self.layout.branches.iter().map(|branch| branch.format_sample_query("$2"))),
             "tables": Vec::from_iter(tables),
         })
     }
 
-    /// Returns the script that installs the change log, and lets `role` read it.
-    pub fn format_script(&self, role: &str) -> String {
-        let (schema, relation, columns) = (
-            self.schema,
-            &self.layout.relation.name,
-            &self.layout.columns,
-        );
-        let loan_id_type = &columns.loan_id_type;
-        let [mut table_functions, mut joined_changes] = [const { String::new() }; 2];
-        let mut direct_keys = String::new();
-        for (index, (_, keys)) in self.tables.iter().enumerate() {
-            for (number, key) in (1..).zip(keys) {
-                let condition = format!("(table_index, key_number) = ({index}, {number})");
-                let Some(query) = key.format_loan_query() else {
-                    direct_keys += &format!(" OR {condition}");
-                    continue;
-                };
-                let function = format!("{schema}.find_loans_{index}_{number}");
-                table_functions += &fill_template(
-                    include_str!("sql/find_loans.sql"),
-                    &[
-                        ("function", &function),
-                        ("query", &query),
-                        ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
-                    ],
-                );
-                joined_changes += &format!(
-                    "\n    UNION ALL\n    SELECT {index}, {function}(array_agg(DISTINCT key)) FROM changes WHERE {condition}"
-                );
-            }
-            table_functions += &fill_template(
-                include_str!("sql/record_change.sql"),
+    /// Returns the functions of the table `index`, and the branches of the query that maps its keys to loans.
+    fn format_table_sql(&self, index: usize) -> (String, String) {
+        let (schema, (table, keys)) = (self.schema, &self.tables[index]);
+        let [mut functions, mut keyed_changes] = [const { String::new() }; 2];
+        for (number, key) in (1..).zip(keys) {
+            let changes =
+                format!("FROM changes WHERE (table_index, key_number) = ({index}, {number})");
+            let Some(query) = key.format_loan_query() else {
+                let branch_index = (self.layout.branches.iter()).position(|branch| {
+                    branch.table_oid == table.oid && key.get_loan_id() == Some(&branch.expression)
+                });
+                let branch = branch_index.map_or("NULL".into(), |index| index.to_string());
+                keyed_changes += &format!("\n    UNION ALL\n    SELECT {branch}, key {changes}");
+                continue;
+            };
+            let function = format!("{schema}.find_loans_{index}_{number}");
+            functions += &fill_template(
+                include_str!("sql/find_loans.sql"),
                 &[
-                    ("schema", schema),
-                    ("text_settings", &self.layout.text_settings.join(" ")),
+                    ("function", &function),
+                    ("query", &query),
                     ("table_index", &index.to_string()),
-                    (
-                        "keys",
-                        &Vec::from_iter(keys.iter().map(Key::format_logged_value)).join(", "),
-                    ),
-                    ("has_no_key", &keys.is_empty().to_string()),
-                    (
-                        "max_transaction_change_count",
-                        &MAX_TRANSACTION_CHANGE_COUNT.to_string(),
-                    ),
+                    ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ],
             );
+            keyed_changes += &format!(
+                "\n    UNION ALL\n    SELECT * FROM {function}((SELECT array_agg(DISTINCT key) {changes}))"
+            );
         }
-        let join_cells = |format_cell: fn((usize, &String)) -> String| {
-            Vec::from_iter(columns.cells.iter().enumerate().map(format_cell)).join(", ")
-        };
+        let column_names = BTreeSet::from_iter(keys.iter().flat_map(|key| &key.column_names));
+        let [old_columns, new_columns] = ["OLD", "NEW"].map(|row| {
+            Vec::from_iter(
+                column_names
+                    .iter()
+                    .map(|name| format!("{row}.{name} AS {name}")),
+            )
+            .join(", ")
+        });
+        functions += &fill_template(
+            include_str!("sql/record_change.sql"),
+            &[
+                ("schema", schema),
+                ("text_settings", &self.layout.text_settings.join(" ")),
+                ("table_index", &index.to_string()),
+                ("table_name", &escape_literal(&table.quote_name())),
+                (
+                    "keys",
+                    &Vec::from_iter(keys.iter().map(Key::format_logged_value)).join(", "),
+                ),
+                ("old_columns", &old_columns),
+                ("new_columns", &new_columns),
+                ("has_no_key", &keys.is_empty().to_string()),
+                ("max_key_byte_count", &MAX_KEY_BYTE_COUNT.to_string()),
+                (
+                    "max_transaction_change_count",
+                    &MAX_TRANSACTION_CHANGE_COUNT.to_string(),
+                ),
+            ],
+        );
+        (functions, keyed_changes)
+    }
+
+    /// Returns the script that installs the change log, and lets `role` read it.
+    pub fn format_script(&self, role: &str) -> String {
+        let layout = self.layout;
+        let (table_functions, keyed_changes): (String, String) = (0..self.tables.len())
+            .map(|index| self.format_table_sql(index))
+            .unzip();
+        let cell_declarations =
+            (0..layout.columns.cells.len()).map(|index| format!("cell_{index} text"));
+        let branch_samples = layout.branches.iter().enumerate().map(|(index, branch)| {
+            format!(
+                "\n    IF $1 = {index} THEN RETURN QUERY {}; END IF;",
+                branch.format_sample_query("$2")
+            )
+        });
         let table_names =
             (self.tables.iter()).map(|(table, _)| escape_literal(&table.quote_name()));
         fill_template(
             include_str!("sql/install.sql"),
             &[
-                ("schema", schema),
+                ("schema", self.schema),
                 ("role", &escape_identifier(role)),
-                ("relation", relation),
-                ("loan_id_type", loan_id_type),
-                (
-                    "cells",
-                    &join_cells(|(_, cell)| format!("{}::text", cell.trim_end_matches("::text"))),
-                ),
-                (
-                    "cell_names",
-                    &join_cells(|(index, _)| format!("cell_{index}")),
-                ),
                 (
                     "cell_declarations",
-                    &join_cells(|(index, _)| format!("cell_{index} text")),
+                    &Vec::from_iter(cell_declarations).join(", "),
                 ),
                 ("table_names", &Vec::from_iter(table_names).join(", ")),
-                (
-                    "subtotal",
-                    &(self.layout.control_query.changed_loans_query.as_ref())
-                        .map_or(String::new(), |query| {
-                            format!("\n        UNION ALL\n        {query}")
-                        }),
-                ),
                 ("table_functions", &table_functions),
-                ("direct_keys", &direct_keys),
-                ("joined_changes", &joined_changes),
+                ("keyed_changes", &keyed_changes),
+                ("has_null_loan_id", &format_null_id_condition(layout)),
+                (
+                    "query_for_each_loan",
+                    &ReadStrategy::EachLoan.format_query(layout, "loan_ids"),
+                ),
+                (
+                    "query_for_all_loans",
+                    &ReadStrategy::AllLoans.format_query(layout, "loan_ids"),
+                ),
+                ("branch_samples", &String::from_iter(branch_samples)),
                 ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ("retention_seconds", &CHANGE_RETENTION.as_secs().to_string()),
                 (
@@ -270,6 +300,11 @@ impl<'a> ChangeLog<'a> {
             .query_row(&format!("SELECT definition FROM {schema}.change_log_state"))
             .await?;
         let installed: Value = serde_json::from_str(row.get(0).unwrap_or_default())?;
+        ensure!(
+            installed["format_version"] == FORMAT_VERSION,
+            "the change log in the schema {schema} is of another release: its format_version is {}, expected {FORMAT_VERSION}; {INSTALL_ADVICE}",
+            installed["format_version"]
+        );
         for (name, expected) in self.build_definition().as_object().into_iter().flatten() {
             ensure!(
                 installed[name] == *expected,
@@ -290,24 +325,18 @@ impl<'a> ChangeLog<'a> {
                 );
             }
         }
+        check_collation_versions(connection, &dependencies).await?;
         let mut oids: [Vec<u32>; 2] = [vec![relation.oid, log_oid], objects.try_get(1)?];
         for dependency in dependencies {
             oids[usize::from(dependency.kind.is_function())].push(dependency.oid);
         }
         let [relations, functions] = oids.map(format_array);
-        if let [index, ..] = &connection
-            .query_rows(OUTDATED_INDEX_QUERY, &[&relations])
-            .await?[..]
-        {
-            bail!(
-                "the index {} has an outdated collation version, so it can miss loans; run REINDEX DATABASE, and then REFRESH COLLATION VERSION with ALTER DATABASE, or REFRESH VERSION with ALTER COLLATION",
-                index.try_get::<_, &str>(0)?
-            );
-        }
-        let columns = &self.layout.used_columns;
-        let tables = format_array(columns.iter().map(|column| column.table_oid));
-        let numbers = format_array(columns.iter().map(|column| column.number));
-        let types = format_array(self.alterable_type_oids.iter().chain([&relation.oid]));
+        let tables = format_array(self.columns.iter().map(|column| column.0));
+        let numbers = format_array(self.columns.iter().map(|column| column.1));
+        let types = (self.layout.definitions.types.iter())
+            .filter(|(oid, _)| **oid >= FIRST_USER_OID)
+            .flat_map(|(&oid, data_type)| [oid, data_type.relation_oid]);
+        let types = format_array(types.chain([relation.oid]));
         let date = if self.reads_date {
             "current_date"
         } else {
@@ -323,7 +352,7 @@ impl<'a> ChangeLog<'a> {
 /// Deletes old changes. The commit does not wait for a synchronous standby.
 pub async fn prune_changes(connection: &Connection, schema: &str) -> Result<()> {
     let statements = format!(
-        "BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE; {}; SET LOCAL synchronous_commit = off; SELECT {schema}.prune_changes(); COMMIT",
+        "BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE; {}; {DISABLE_TRANSACTION_TIMEOUT}; SET LOCAL synchronous_commit = off; SELECT {schema}.prune_changes(); COMMIT",
         format_settings(SNAPSHOT_TIMEOUT)
     );
     connection

@@ -11,18 +11,23 @@ use tokio::time::Instant;
 use tokio_postgres::SimpleQueryRow;
 
 use super::{
-    columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_units},
+    branch_samples::BranchSamples,
+    columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_summand, parse_units},
     connection::{Connection, format_settings},
-    control::{Control, ControlQuery, Expiry, UnusableTotals},
+    control::{Control, ControlQuery, Expiry},
     copy::build_row,
     hosts::Host,
+    loan_query::ReadStrategy,
     timing::READ_TIMEOUT,
     units::check_units,
+    unusable_amounts::UnusableAmounts,
 };
 use crate::{Book, config::ExpectedMeans};
 
 /// The columns of `read_changes` before a row's cells: its kind and its subject.
 const CELL_OFFSET: usize = 2;
+/// In place of the index of a table whose change needs a snapshot.
+const NULL_LOAN_ID_SUBJECT: &str = "-2";
 
 /// The cursor stays valid, so a later read succeeds once the bank has completed or corrected the loan.
 #[derive(Debug, thiserror::Error)]
@@ -42,7 +47,9 @@ pub struct Cursor {
     pub reload_causes: Vec<String>,
     /// Set if every read compares the totals.
     pub control_query: Option<ControlQuery>,
-    pub unusable_totals: UnusableTotals,
+    pub strategy: ReadStrategy,
+    pub unusable_amounts: UnusableAmounts,
+    pub branch_samples: BranchSamples,
     /// Set if `as_of` is stored.
     pub expiry: Option<Expiry>,
     pub max_age: Duration,
@@ -53,6 +60,8 @@ pub struct Cursor {
 pub struct Changes {
     snapshot: String,
     rows: Vec<SimpleQueryRow>,
+    /// The index of a `UNION` branch, and the ID of a changed row of its table.
+    branch_loans: Vec<(usize, String)>,
     control: Option<Control>,
     started_at: Instant,
 }
@@ -65,14 +74,14 @@ impl Changes {
     /// As in a book, an amount's sum can be over the rows or over the loans. NULL counts as 0.
     fn matches_subtotal(&self, subtotal: &SimpleQueryRow) -> bool {
         let loans = self.group_rows();
-        let parse_cell = |text: &str| parse_units(text).unwrap_or(0);
-        let get_expected = |index| subtotal.get(CELL_OFFSET + index).map_or(0, parse_cell);
+        let get_expected =
+            |index| (subtotal.get(CELL_OFFSET + index).and_then(parse_units)).unwrap_or(0);
         let sum_cells = |index: usize, rows_per_loan| {
             let rows = loans
                 .values()
                 .flat_map(|rows| rows.iter().take(rows_per_loan));
             rows.fold(0_i128, |sum, cells| {
-                sum.saturating_add(parse_cell(cells[index]))
+                sum.saturating_add(parse_summand(cells[index]))
             })
         };
         let row_count: usize = loans.values().map(Vec::len).sum();
@@ -117,10 +126,11 @@ impl Cursor {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
-             SELECT * FROM {}.read_changes({}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+             SELECT * FROM {}.read_changes({}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
+            self.strategy == ReadStrategy::EachLoan,
             ", NULL".repeat(self.cell_count),
             (self.control_query.as_ref())
                 .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
@@ -136,13 +146,19 @@ impl Cursor {
             "a table, a view, a trigger, the date or the server has changed"
         );
         let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
-        let mut subtotal = None;
+        let (mut subtotal, mut branch_loans) = (None, Vec::new());
         for row in all_rows {
             match row.get(0) {
                 Some("loan") => rows.push(row),
+                Some("branch") => {
+                    let (index, loan_id) = (row.get(1).and_then(|text| text.split_once(' ')))
+                        .context("the server returned an invalid branch")?;
+                    branch_loans.push((index.parse()?, loan_id.into()));
+                }
                 Some("control") => control_rows.push(row),
                 Some("subtotal") => subtotal = Some(row),
                 Some("snapshot") => snapshot = row.get(1).map(String::from),
+                _ if row.get(1) == Some(NULL_LOAN_ID_SUBJECT) => bail!("a row has a NULL loan_id"),
                 _ => match (row.get(1))
                     .and_then(|index| self.reload_causes.get(index.parse::<usize>().ok()?))
                 {
@@ -154,6 +170,7 @@ impl Cursor {
         let changes = Changes {
             snapshot: snapshot.context("the server returned no snapshot")?,
             rows,
+            branch_loans,
             control: (self.control_query.as_ref())
                 .map(|query| query.parse_rows(&control_rows))
                 .transpose()?,
@@ -168,15 +185,30 @@ impl Cursor {
 
     /// `changes` must have been read with this cursor or an earlier one. After an error, `book` is unusable.
     pub fn apply_changes(&mut self, changes: &Changes, book: &mut Book) -> Result<()> {
+        for (branch_index, loan_id) in &changes.branch_loans {
+            self.branch_samples.add_loan(*branch_index, loan_id);
+        }
         for (loan_id, mut rows) in changes.group_rows() {
-            book.replace_loan(loan_id, &Vec::from_iter(rows.iter_mut().map(build_row)))?;
+            self.unusable_amounts.remove_loan(loan_id);
+            let mut loan_rows = Vec::new();
+            for cells in &mut rows {
+                let amount_cells = [cells[1], cells[2], cells[3]];
+                let row = build_row(cells);
+                if let Some(units) = UnusableAmounts::find_units(&row, amount_cells) {
+                    self.unusable_amounts.add_row(loan_id, units);
+                }
+                loan_rows.push(row);
+            }
+            book.replace_loan(loan_id, &loan_rows)?;
+            self.branch_samples.update_loan(loan_id, book);
         }
         ensure!(!book.is_empty(), "the relation has no rows");
         if let Some(control) = &changes.control {
-            control.check_book(book, self.unusable_totals)?;
+            control.check_book(book, &self.unusable_amounts)?;
             self.expiry = Some(control.build_expiry(changes.started_at, self.max_age)?);
         }
         check_units(book, self.expected_means)?;
+        self.branch_samples.check_units()?;
         self.expiry.iter().try_for_each(Expiry::check_age)?;
         self.snapshot.clone_from(&changes.snapshot);
         Ok(())

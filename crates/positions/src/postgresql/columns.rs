@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bulwark_types::borrower_id::IdSchemes;
 use postgres_protocol::escape::escape_identifier;
 
-use super::catalog::Column;
+use super::{catalog::Column, definitions::Definitions, numeric_ids::has_unpadded_number};
 use crate::{AMOUNT_COLUMNS, config::PostgresqlConfig};
 
 /// The cells of a row before its holders: `loan_id` and the amounts.
@@ -12,15 +12,15 @@ pub const HOLDER_OFFSET: usize = 1 + AMOUNT_COLUMNS.len();
 const FRACTION_DIGIT_COUNT: usize = 12;
 /// The resolution of an amount that is not a whole number of cents.
 pub const UNITS_PER_CENT: i128 = 10_i128.pow(FRACTION_DIGIT_COUNT as u32);
+/// Above every `bigint`, and small enough for sums in [`UNITS_PER_CENT`].
+const MAX_SUMMED_CENTS: i128 = 10_i128.pow(19);
 
 /// The SQL expressions of a row's cells: `loan_id`, the amounts in cents, and the holders.
 /// They refer to the relation as `source`.
-#[derive(Clone)]
 pub struct LoanColumns {
     pub cells: Vec<String>,
     pub loan_id_type: String,
-    /// The name of a holder's column whose type has no leading zeros.
-    numeric_holder_column: Option<String>,
+    holder_columns: Vec<Column>,
 }
 
 impl LoanColumns {
@@ -29,16 +29,14 @@ impl LoanColumns {
         let loan_id = columns.take_column("loan_id")?;
         let mut cells = vec![format_id(&loan_id)?];
         cells.extend(columns.take_amounts()?);
-        let mut numeric_holder_column = None;
+        let mut holder_columns = Vec::new();
         for name in ["borrower_id"]
             .into_iter()
             .chain(config.co_borrower_columns.iter().map(String::as_str))
         {
             let column = columns.take_column(name)?;
             cells.push(format_id(&column)?);
-            if is_integer(&column) || column.output_function == "numeric_out" {
-                numeric_holder_column = Some(column.name);
-            }
+            holder_columns.push(column);
         }
         if let Some(column) =
             (columns.0.iter()).find(|column| !config.ignored_columns.contains(&column.name))
@@ -51,18 +49,31 @@ impl LoanColumns {
         Ok(Self {
             cells,
             loan_id_type: loan_id.type_name,
-            numeric_holder_column,
+            holder_columns,
         })
     }
 
-    /// Fails if the type of a holder's column gives two IDs of `id_schemes` one value.
-    pub fn check_holder_types(&self, id_schemes: &IdSchemes) -> Result<()> {
-        match &self.numeric_holder_column {
-            Some(name) if id_schemes.needs_leading_zeros() => bail!(
-                "the column {name} is numeric, but under the consortium's ID schemes an ID without its leading zeros is another borrower's; pad each ID to the length of its own scheme with lpad"
-            ),
-            _ => Ok(()),
+    /// Fails if a holder's column of the relation is or was a number, and that gives two IDs of `id_schemes` one value.
+    pub fn check_holder_types(
+        &self,
+        id_schemes: &IdSchemes,
+        definitions: &Definitions,
+        relation_oid: u32,
+    ) -> Result<()> {
+        for column in self
+            .holder_columns
+            .iter()
+            .filter(|_| id_schemes.needs_leading_zeros())
+        {
+            ensure!(
+                !(is_integer(column)
+                    || column.output_function == "numeric_out"
+                    || has_unpadded_number(definitions, relation_oid, column.number)?),
+                "the column {} is numeric or the text of a number, but under the consortium's ID schemes an ID without its leading zeros is another borrower's; pad each ID to the length of its own scheme with lpad",
+                column.name
+            );
         }
+        Ok(())
     }
 }
 
@@ -133,6 +144,21 @@ pub fn parse_cents(text: &str) -> Option<i64> {
             .all(|digit| digit == b'0')
             .then(|| integer.parse().ok())?
     })
+}
+
+/// Parses one amount as a sum counts it: as 0 if it is NULL, `NaN` or beyond [`MAX_SUMMED_CENTS`].
+pub fn parse_summand(text: &str) -> i128 {
+    parse_units(text)
+        .filter(|units| units.unsigned_abs() < (MAX_SUMMED_CENTS * UNITS_PER_CENT) as u128)
+        .unwrap_or(0)
+}
+
+/// Returns the SQL of the sum of `cell`, which is from [`Columns::take_amounts`], by the rule of [`parse_summand`].
+pub fn format_sum(cell: &str) -> String {
+    match cell.contains("::numeric") {
+        true => format!("coalesce(sum({cell}) FILTER (WHERE abs({cell}) < {MAX_SUMMED_CENTS}), 0)"),
+        false => format!("coalesce(sum({cell}), 0)"),
+    }
 }
 
 /// Parses the text of any number of cents, truncated to [`UNITS_PER_CENT`].

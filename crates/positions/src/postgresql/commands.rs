@@ -4,15 +4,17 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bulwark_types::topology::Topology;
-use tokio::time::Instant;
+use futures::future::join_all;
+use tokio::{sync::watch, time::Instant};
 
 use super::{
     PostgresqlError, SourceContext,
     change_log::ChangeLog,
     connection::format_settings,
     health::{HealthChecker, HealthyHost},
+    hosts::Host,
     layout::Layout,
-    snapshot::{Currency, load_snapshot},
+    snapshot::{Currency, SnapshotRequest, load_snapshot},
     timing::{MIN_READ_INTERVAL, READ_TIMEOUT},
 };
 use crate::config::{PostgresqlConfig, PostgresqlMode};
@@ -34,9 +36,15 @@ impl PostgresqlCommands {
         })))
     }
 
+    /// An agent repeats its health check until a slow name server has answered, so this waits for that.
+    async fn check_hosts(&self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
+        join_all(self.0.hosts.list.iter().map(Host::resolve_name)).await;
+        HealthChecker::new(self.0.clone()).check_hosts().await
+    }
+
     /// Loads the book from each host as an agent does, and returns a line for each. Fails if none is usable.
     pub async fn check_database(&self, topology: &Topology) -> Result<String, PostgresqlError> {
-        let (hosts, mut errors) = HealthChecker::new(self.0.clone()).check_hosts().await?;
+        let (hosts, mut errors) = self.check_hosts().await?;
         let mut lines = Vec::new();
         for host in hosts {
             match self.describe_host(host, topology).await {
@@ -52,13 +60,13 @@ impl PostgresqlCommands {
 
     async fn describe_host(&self, host: HealthyHost, topology: &Topology) -> Result<String> {
         let (address, started_at) = (&self.0.hosts.list[host.index], Instant::now());
-        let mut snapshot = load_snapshot(
-            self.0.clone(),
-            vec![host],
-            self.0.build_rules(topology)?,
-            false,
-        )
-        .await?;
+        let request = SnapshotRequest {
+            hosts: watch::channel(Ok(vec![host])).1,
+            rules: self.0.build_rules(topology)?,
+            min_as_of: None,
+            is_periodic: false,
+        };
+        let mut snapshot = load_snapshot(self.0.clone(), request).await?;
         let statistics = snapshot.book.get_statistics();
         let mut description = format!(
             "{}: usable, with {} loans of {} borrowers; a snapshot takes {:.1?}",
@@ -78,7 +86,7 @@ impl PostgresqlCommands {
             cursor.read_changes(address, &mut connection).await?;
             let name = &snapshot.relation_name;
             let lookup = format!(
-                "BEGIN READ ONLY; {}; SELECT FROM {name} WHERE loan_id = (SELECT loan_id FROM {name} LIMIT 1); COMMIT",
+                "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; SELECT FROM {name} WHERE loan_id = (SELECT loan_id FROM {name} LIMIT 1); COMMIT",
                 format_settings(READ_TIMEOUT)
             );
             let started_at = Instant::now();
@@ -105,10 +113,10 @@ impl PostgresqlCommands {
                 config.mode == PostgresqlMode::Follow,
                 "mode is \"snapshots\", which needs no change log"
             );
-            let (hosts, _) = HealthChecker::new(self.0.clone()).check_hosts().await?;
+            let (hosts, _) = self.check_hosts().await?;
             let connection = self.0.hosts.list[hosts[0].index].open_connection().await?;
             let statements = format!(
-                "BEGIN READ ONLY; {}; SELECT current_user",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; SELECT current_user",
                 format_settings(READ_TIMEOUT)
             );
             let role = connection.query_row(&statements).await?;

@@ -25,6 +25,8 @@ use super::{
 };
 
 const MIN_SERVER_VERSION: i64 = 150_000;
+/// Starts statements outside a transaction block. A standby refuses them if the default level is `SERIALIZABLE`.
+pub const READ_COMMITTED: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY;";
 /// Returns the fields of [`ServerState`]. The instances of Amazon Aurora share their storage, and have
 /// no WAL files. A standby's control file shows a new timeline by its next restartpoint.
 pub const SERVER_STATE_QUERY: &str = "
@@ -36,6 +38,9 @@ pub const SERVER_STATE_QUERY: &str = "
                 (pg_control_recovery()).min_recovery_end_timeline)
             ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
         current_setting('server_version_num')";
+
+/// Lifts the role's `transaction_timeout`, which version 17 has added. `statement_timeout` still applies.
+pub const DISABLE_TRANSACTION_TIMEOUT: &str = "SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) IS NOT NULL";
 
 /// What a primary shares with its physical standbys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -160,9 +165,10 @@ async fn wait_for_response<T>(
 
 /// Returns the statements that configure a transaction. With `row_security` off, a query that a policy
 /// would filter fails. With `jit`, a query of many partitions is compiled for about a second.
+/// A snapshot's transaction is idle while the agent sorts the book.
 pub fn format_settings(statement_timeout: Duration) -> String {
     format!(
-        "SET LOCAL row_security = off; SET LOCAL jit = off; SET LOCAL statement_timeout = {}; SET LOCAL lock_timeout = {}",
+        "SET LOCAL row_security = off; SET LOCAL jit = off; SET LOCAL statement_timeout = {0}; SET LOCAL idle_in_transaction_session_timeout = {0}; SET LOCAL lock_timeout = {1}",
         statement_timeout.as_millis(),
         LOCK_TIMEOUT.as_millis()
     )

@@ -13,20 +13,18 @@ use tokio_postgres::SimpleQueryRow;
 
 use super::{
     catalog::{Column, Relation},
-    columns::{Columns, LoanColumns, UNITS_PER_CENT, parse_cents, parse_units},
+    columns::{Columns, LoanColumns, UNITS_PER_CENT, format_sum, parse_cents, parse_units},
+    unusable_amounts::{UnitSums, UnusableAmounts},
 };
 use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
-
-/// The sums, in [`UNITS_PER_CENT`], of the amounts that a book holds as unusable although they are numbers.
-pub type UnusableTotals = [i128; AMOUNT_COLUMNS.len()];
 
 #[derive(Clone)]
 pub struct ControlQuery {
     /// Returns `'control'`, the transaction's time and the record, in as many columns as `read_changes` has.
     pub text: String,
-    relation_name: String,
-    /// Set if the relation has a `loan_id`: the same record, of only the loans in the relation `changed`.
-    pub changed_loans_query: Option<String>,
+    pub relation_name: String,
+    /// Set if the relation has a `loan_id`: the record's cells, as aggregates over its rows in `source`.
+    pub subtotal_cells: Option<String>,
 }
 
 pub struct Control {
@@ -34,7 +32,7 @@ pub struct Control {
     /// The start of the transaction, by the server's clock.
     read_at: Timestamp,
     row_count: u64,
-    totals: UnusableTotals,
+    totals: UnitSums,
 }
 
 /// When a book exceeds `max_age_seconds`, by the server's clock or the agent's.
@@ -69,17 +67,22 @@ impl ControlQuery {
         columns.take_column("row_count")?;
         let sums = [vec!["source.row_count".into()], columns.take_amounts()?].concat();
         let loan_id = columns.take_column("loan_id").ok();
-        let [min, sum] = match &loan_id {
-            None => ["", ""],
-            Some(column) if column.type_name == loan_columns.loan_id_type => ["min", "sum"],
+        let mut cells = match &loan_id {
+            None => [vec![format_milliseconds("source.as_of")], sums].concat(),
+            Some(column) if column.type_name == loan_columns.loan_id_type => {
+                let as_of = format_milliseconds("min(source.as_of)");
+                [as_of]
+                    .into_iter()
+                    .chain(sums.iter().map(|cell| format_sum(cell)))
+                    .collect()
+            }
             Some(column) => bail!(
                 "the column loan_id has the type {}, expected {}",
                 column.type_name,
                 loan_columns.loan_id_type
             ),
         };
-        let mut cells = vec![format_milliseconds(&format!("{min}(source.as_of)"))];
-        cells.extend(sums.iter().map(|cell| format!("{sum}({cell})::text")));
+        cells[1..].iter_mut().for_each(|cell| *cell += "::text");
         cells.resize(loan_columns.cells.len(), "NULL::text".into());
         let (now, cells, name) = (
             format_milliseconds("now()"),
@@ -89,9 +92,7 @@ impl ControlQuery {
         Ok(Self {
             text: format!("(SELECT 'control'::text, {now}, {cells} FROM {name} AS source LIMIT 2)"),
             relation_name: name.clone(),
-            changed_loans_query: loan_id.map(|_| {
-                format!("SELECT 'subtotal', NULL, {cells} FROM (SELECT DISTINCT id FROM changed) AS changed, LATERAL (SELECT * FROM {name} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source")
-            }),
+            subtotal_cells: loan_id.map(|_| cells),
         })
     }
 
@@ -104,7 +105,7 @@ impl ControlQuery {
             );
         };
         let describe_cell = |column: &str| format!("{name} has a NULL or invalid {column}");
-        let mut totals = UnusableTotals::default();
+        let mut totals = UnitSums::default();
         for (index, total) in totals.iter_mut().enumerate() {
             *total = (row.get(4 + index).and_then(parse_units))
                 .with_context(|| describe_cell(AMOUNT_COLUMNS[index]))?;
@@ -150,19 +151,22 @@ impl Control {
         Ok(expiry)
     }
 
-    pub fn check_book(&self, book: &Book, unusable_totals: UnusableTotals) -> Result<()> {
-        let get_cents = |index: usize| {
-            let units = self.totals[index].saturating_sub(unusable_totals[index]);
-            units
-                .saturating_add(UNITS_PER_CENT / 2)
-                .div_euclid(UNITS_PER_CENT)
-        };
-        let record = ControlRecord {
-            as_of: self.as_of,
-            row_count: self.row_count,
-            totals: std::array::from_fn(get_cents),
-        };
-        book.check_control(&record).context(
+    /// The record can sum the rows or the loans.
+    pub fn check_book(&self, book: &Book, unusable_amounts: &UnusableAmounts) -> Result<()> {
+        let [by_rows, by_loans] = unusable_amounts.get_totals().map(|unusable_totals| {
+            let get_cents = |index: usize| {
+                let units = self.totals[index].saturating_sub(unusable_totals[index]);
+                units
+                    .saturating_add(UNITS_PER_CENT / 2)
+                    .div_euclid(UNITS_PER_CENT)
+            };
+            book.check_control(&ControlRecord {
+                as_of: self.as_of,
+                row_count: self.row_count,
+                totals: std::array::from_fn(get_cents),
+            })
+        });
+        by_rows.or(by_loans).context(
             "the relation differs from control_relation, which must change in the same transaction as the loans",
         )
     }

@@ -7,12 +7,14 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 
 use super::{
-    columns::{HOLDER_OFFSET, parse_cents, parse_units},
+    columns::{HOLDER_OFFSET, parse_cents},
     connection::Connection,
-    control::{Control, UnusableTotals},
+    control::Control,
     error::QueryError,
     layout::Layout,
+    plans::configure_scans,
     timing::SNAPSHOT_TIMEOUT,
+    unusable_amounts::UnusableAmounts,
 };
 use crate::{Book, BookBuilder, BookError, BookRules, LoanKey, LoanRow};
 
@@ -25,13 +27,18 @@ pub async fn copy_book(
     connection: &Connection,
     layout: &Layout,
     rules: BookRules,
-) -> Result<(Book, UnusableTotals, Control)> {
-    layout.columns.check_holder_types(&rules.id_schemes)?;
+) -> Result<(Book, UnusableAmounts, Control)> {
+    layout.columns.check_holder_types(
+        &rules.id_schemes,
+        &layout.definitions,
+        layout.relation.oid,
+    )?;
     let (cells, relation_name) = (&layout.columns.cells, &layout.relation.name);
     let (sender, receiver) = mpsc::sync_channel(4 * PARSER_THREAD_COUNT);
     let cell_count = cells.len();
     let builder = thread::spawn(move || build_book(receiver, rules, cell_count));
     let query = format!("SELECT {} FROM {relation_name} AS source", cells.join(", "));
+    configure_scans(connection, &query, &layout.dependencies).await?;
     let mut lines = pin!(connection.start_copy(&query).await?);
     let (mut chunk, mut is_complete) = (Vec::new(), true);
     while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
@@ -53,23 +60,26 @@ pub async fn copy_book(
     // The server sums the loans while the builder sorts them.
     let control_rows = match is_complete {
         true => {
-            connection
-                .run_statements(&layout.control_query.text, SNAPSHOT_TIMEOUT)
-                .await?
+            let query = &layout.control_query.text;
+            configure_scans(connection, query, &layout.control_dependencies).await?;
+            connection.run_statements(query, SNAPSHOT_TIMEOUT).await?
         }
         false => Vec::new(),
     };
-    let (result, unusable_totals) = builder.join().expect("the builder does not panic")?;
+    let (result, unusable_amounts) = builder.join().expect("the builder does not panic")?;
     match result {
         Ok(book) if book.is_empty() => {
             bail!("it has no rows; a bank without loans sets source = \"none\"")
         }
         Ok(book) => Ok((
             book,
-            unusable_totals,
+            unusable_amounts,
             layout.control_query.parse_rows(&control_rows)?,
         )),
-        Err(error) => Err(name_loan(connection, relation_name, error).await?.into()),
+        Err(error) => {
+            configure_scans(connection, &query, &layout.dependencies).await?;
+            Err(name_loan(connection, relation_name, error).await?.into())
+        }
     }
 }
 
@@ -98,7 +108,7 @@ pub async fn find_loan_id(
             .await?
     );
     while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
-        let loan_id = unescape_cell(str::from_utf8(&line)?.trim_end_matches('\n'));
+        let loan_id = parse_id_line(&line)?;
         if LoanKey::new(&loan_id) == key {
             return Ok(Some(loan_id.into_owned()));
         }
@@ -106,13 +116,18 @@ pub async fn find_loan_id(
     Ok(None)
 }
 
+/// Parses a line of `COPY`'s text format that has one cell.
+pub fn parse_id_line(line: &[u8]) -> Result<Cow<'_, str>> {
+    Ok(unescape_cell(str::from_utf8(line)?.trim_end_matches('\n')))
+}
+
 fn build_book(
     chunks: mpsc::Receiver<Vec<u8>>,
     rules: BookRules,
     cell_count: usize,
-) -> Result<(Result<Book, BookError>, UnusableTotals)> {
+) -> Result<(Result<Book, BookError>, UnusableAmounts)> {
     let (builder, chunks) = (BookBuilder::new(rules), Mutex::new(Some(chunks)));
-    let unusable_totals = Mutex::new(UnusableTotals::default());
+    let unusable_amounts = Mutex::new(UnusableAmounts::default());
     let receive_chunk = || chunks.lock().as_ref()?.recv().ok();
     let parse_chunks = || {
         let mut writer = builder.create_writer();
@@ -120,9 +135,8 @@ fn build_book(
             parse_lines(&chunk, cell_count, |cells| {
                 let amount_cells = [cells[1], cells[2], cells[3]];
                 let row = build_row(cells);
-                for index in (0..row.amounts.len()).filter(|&index| row.amounts[index].is_none()) {
-                    let total = &mut unusable_totals.lock()[index];
-                    *total = total.saturating_add(parse_units(amount_cells[index]).unwrap_or(0));
+                if let Some(units) = UnusableAmounts::find_units(&row, amount_cells) {
+                    unusable_amounts.lock().add_row(row.loan_id, units);
                 }
                 Ok(writer.add_row(&row)?)
             })?;
@@ -135,7 +149,7 @@ fn build_book(
         (parsers.into_iter())
             .try_for_each(|parser| parser.join().expect("the parser does not panic"))
     })?;
-    Ok((builder.finish(), unusable_totals.into_inner()))
+    Ok((builder.finish(), unusable_amounts.into_inner()))
 }
 
 /// `cells` are in the order of [`super::columns::LoanColumns`], with an empty text for NULL.

@@ -16,10 +16,16 @@ pub enum QueryError {
     NoResponse(Duration),
     #[error("the connection failed")]
     Connection(#[source] tokio_postgres::Error),
+    #[error("the host's name has no address")]
+    Unresolved(#[source] Option<std::io::Error>),
     #[error("the server answered with SQLSTATE {}{}{}", .0.code().code(), get_hint(.0), format_safe_message(.0))]
     Server(Box<DbError>),
     #[error("the server was restarted, promoted or replaced after the last health check")]
     ServerReplaced,
+    #[error("the server failed its health check during the snapshot")]
+    Unhealthy,
+    #[error("the server is a standby or a copy, and its book is older than the one in use")]
+    Lagging,
     #[error("a table was replaced during the snapshot")]
     ConcurrentReload,
 }

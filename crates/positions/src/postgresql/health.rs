@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::timeout,
+};
 
 use super::{
-    SourceContext,
-    connection::{Connection, ServerState},
+    PostgresqlError, SourceContext,
+    connection::{Connection, READ_COMMITTED, SERVER_STATE_QUERY, ServerState},
     error::QueryError,
-    hosts::Host,
     timelines::{self, Timelines},
-    timing::{HEALTH_CHECK_TIMEOUT, MAX_HEALTH_CONNECTION_AGE},
+    timing::{HEALTH_CHECK_TIMEOUT, HEDGE_DELAY, MAX_HEALTH_CONNECTION_AGE},
 };
 use crate::config::PostgresqlMode;
 
@@ -30,18 +32,31 @@ pub struct HealthyHost {
     pub may_be_copy: bool,
 }
 
+/// The result of the last health check. The list is empty only before the first.
+pub type HostList = Result<Vec<HealthyHost>, PostgresqlError>;
+
 pub struct HealthChecker {
     context: Arc<SourceContext>,
-    connections: Vec<Option<Connection>>,
+    probes: Vec<Probe>,
+}
+
+/// The health check of one host.
+#[derive(Default)]
+struct Probe {
+    connection: Option<Connection>,
+    /// At most one lookup of the host's name, which can outlast a health check.
+    resolution: JoinSet<Result<()>>,
 }
 
 impl HealthChecker {
     pub fn new(context: Arc<SourceContext>) -> Self {
-        let connections = context.hosts.list.iter().map(|_| None).collect();
-        Self {
-            context,
-            connections,
-        }
+        let probes = context
+            .hosts
+            .list
+            .iter()
+            .map(|_| Probe::default())
+            .collect();
+        Self { context, probes }
     }
 
     fn get_label(&self, index: usize) -> &str {
@@ -51,8 +66,8 @@ impl HealthChecker {
     /// Returns at least one healthy host, in the order of preference, and the error of each other host.
     pub async fn check_hosts(&mut self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
         let hosts = &self.context.hosts;
-        let checks = (hosts.list.iter().zip(&mut self.connections))
-            .map(|(host, connection)| read_state(host, connection));
+        let checks = (self.probes.iter_mut().enumerate())
+            .map(|(index, probe)| probe.check_host(&self.context, index));
         let results = join_all(checks).await;
         let servers = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
         let timelines =
@@ -110,16 +125,19 @@ impl HealthChecker {
     /// is still running, although it is not listed or the agent cannot reach it.
     async fn check_upstream(&self, standby_index: usize, primary_index: usize) -> Result<()> {
         let [standby, primary] = [standby_index, primary_index].map(|index| {
-            self.connections[index]
+            self.probes[index]
+                .connection
                 .as_ref()
                 .expect("the host has just answered")
         });
-        let row = standby.query_row(STREAMED_POSITION_QUERY).await?;
+        let row = standby
+            .query_row(&format!("{READ_COMMITTED} {STREAMED_POSITION_QUERY}"))
+            .await?;
         let Some(position) = row.get(0).map(str::parse::<u64>).transpose()? else {
             return Ok(());
         };
         let query = format!(
-            "SELECT pg_current_wal_lsn() - '0/0' >= {position} AND EXISTS (TABLE pg_stat_replication)"
+            "{READ_COMMITTED} SELECT pg_current_wal_lsn() - '0/0' >= {position} AND EXISTS (TABLE pg_stat_replication)"
         );
         ensure!(
             primary.query_row(&query).await?.get(0) == Some("t"),
@@ -156,12 +174,41 @@ impl HealthChecker {
     }
 }
 
-async fn read_state(host: &Host, connection: &mut Option<Connection>) -> Result<ServerState> {
-    connection.take_if(|connection| connection.opened_at.elapsed() > MAX_HEALTH_CONNECTION_AGE);
-    let request = host.run_hedged(connection, super::connection::SERVER_STATE_QUERY);
-    let rows = (timeout(HEALTH_CHECK_TIMEOUT, request).await)
-        .map_err(|_| QueryError::NoResponse(HEALTH_CHECK_TIMEOUT))??;
-    ServerState::parse(rows.first().context("the server returned no state")?)
+impl Probe {
+    async fn check_host(
+        &mut self,
+        context: &Arc<SourceContext>,
+        index: usize,
+    ) -> Result<ServerState> {
+        (timeout(HEALTH_CHECK_TIMEOUT, self.read_state(context, index)).await)
+            .map_err(|_| QueryError::NoResponse(HEALTH_CHECK_TIMEOUT))?
+    }
+
+    async fn read_state(
+        &mut self,
+        context: &Arc<SourceContext>,
+        index: usize,
+    ) -> Result<ServerState> {
+        let host = &context.hosts.list[index];
+        (self.connection)
+            .take_if(|connection| connection.opened_at.elapsed() > MAX_HEALTH_CONNECTION_AGE);
+        if self.connection.is_none() && self.resolution.is_empty() {
+            let context = context.clone();
+            (self.resolution).spawn(async move { context.hosts.list[index].resolve_name().await });
+        }
+        // A slow name server delays only the change to a new address.
+        let limit = if host.is_resolved() {
+            HEDGE_DELAY
+        } else {
+            HEALTH_CHECK_TIMEOUT
+        };
+        if let Ok(Some(result)) = timeout(limit, self.resolution.join_next()).await {
+            result??;
+        }
+        let statements = format!("{READ_COMMITTED} {SERVER_STATE_QUERY}");
+        let rows = host.run_hedged(&mut self.connection, &statements).await?;
+        ServerState::parse(rows.first().context("the server returned no state")?)
+    }
 }
 
 /// Such a standby follows either a former primary, or `primary` since after its last restartpoint.

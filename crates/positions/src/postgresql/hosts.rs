@@ -1,19 +1,27 @@
 //! The hosts of a connection string.
 
-use std::{path::Path, pin::pin};
+use std::{net::IpAddr, path::Path, pin::pin};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{Either, select};
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use tokio::{
+    net::lookup_host,
+    time::{sleep, timeout},
+};
 use tokio_postgres::{Config, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     connection::{Connection, ServerState},
     connection_string::{ConnectionOptions, HostAddress},
-    error::is_connection_lost,
-    timing::{HEDGE_DELAY, READ_TIMEOUT},
+    error::{QueryError, is_connection_lost},
+    timing::{CONNECT_TIMEOUT, HEDGE_DELAY, READ_TIMEOUT},
     tls::TlsOptions,
 };
 use crate::config::{PostgresqlConfig, PostgresqlMode};
@@ -43,6 +51,10 @@ pub struct Host {
     pub label: String,
     /// The name and the port, which can be part of a password unless a server answers there.
     pub address: String,
+    /// Set unless `config` has a Unix socket or `hostaddr`.
+    dns_name: Option<String>,
+    /// Of `dns_name`, by the last lookup. The first is the last that answered.
+    ip_addresses: Mutex<Vec<IpAddr>>,
     config: Config,
     tls: MakeRustlsConnect,
 }
@@ -64,13 +76,62 @@ impl Host {
         Ok(Self {
             label: address.build_label(*index),
             address: format!("{}:{}", address.name, address.port),
+            dns_name: (address.ip_address.is_none() && !address.name.starts_with('/'))
+                .then(|| address.name.clone()),
+            ip_addresses: Mutex::default(),
             config,
             tls: tls.build_connector(ssl_mode)?,
         })
     }
 
+    pub fn is_resolved(&self) -> bool {
+        self.dns_name.is_none() || !self.ip_addresses.lock().is_empty()
+    }
+
+    /// Looks up the addresses that later connections use. After an error the host has none.
+    pub async fn resolve_name(&self) -> Result<()> {
+        let Some(name) = &self.dns_name else {
+            return Ok(());
+        };
+        let result = timeout(CONNECT_TIMEOUT, lookup_host((name.as_str(), 0))).await;
+        let mut ip_addresses = self.ip_addresses.lock();
+        let preferred = std::mem::take(&mut *ip_addresses).first().copied();
+        let addresses = (result.map_err(|_| QueryError::Unresolved(None))?)
+            .map_err(|error| QueryError::Unresolved(Some(error)))?;
+        ip_addresses.extend(addresses.map(|address| address.ip()));
+        ip_addresses.sort_by_key(|&address| Some(address) != preferred);
+        Ok(())
+    }
+
+    /// Connects to the first address, and to all others if that fails or is silent for [`HEDGE_DELAY`].
     pub async fn open_connection(&self) -> Result<Connection> {
-        Connection::open(&self.config, self.tls.clone()).await
+        if self.dns_name.is_none() {
+            return Connection::open(&self.config, self.tls.clone()).await;
+        }
+        let connect = async |address: IpAddr| {
+            let mut config = self.config.clone();
+            let connection = Connection::open(config.hostaddr(address), self.tls.clone()).await?;
+            self.ip_addresses
+                .lock()
+                .sort_by_key(|&other| other != address);
+            anyhow::Ok(connection)
+        };
+        let mut addresses = self.ip_addresses.lock().clone().into_iter();
+        let mut attempts = FuturesUnordered::from_iter(addresses.next().map(connect));
+        let mut errors = Vec::new();
+        loop {
+            match timeout(HEDGE_DELAY, attempts.next()).await {
+                Ok(Some(Ok(connection))) => return Ok(connection),
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+            attempts.extend(addresses.by_ref().map(connect));
+        }
+        // A server's refusal says more than an address without a server.
+        let error = (errors.into_iter())
+            .max_by_key(|error| matches!(error.downcast_ref(), Some(QueryError::Server(_))));
+        Err(error.unwrap_or_else(|| QueryError::Unresolved(None).into()))
     }
 
     /// Runs the read-only `statements` on `connection` or a new one, and on another if that is closed or
@@ -153,5 +214,44 @@ impl Hosts {
         };
         ensure!(is_match, "the server does not match target_session_attrs");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+    };
+
+    use super::{super::timing::HEALTH_CHECK_TIMEOUT, *};
+
+    /// `AuthenticationOk` and `ReadyForQuery`.
+    const GREETING: &[u8] = b"R\0\0\0\x08\0\0\0\0Z\0\0\0\x05I";
+
+    #[tokio::test]
+    async fn silent_first_address_fails_no_health_check() {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = server.local_addr().unwrap();
+        let silent = TcpListener::bind(("127.0.0.2", address.port()))
+            .await
+            .unwrap();
+        let settings = format!(
+            "connection = 'host=db port={} user=u sslmode=disable'",
+            address.port()
+        );
+        let hosts = Hosts::new(&toml::from_str(&settings).unwrap(), Path::new(".")).unwrap();
+        let host = &hosts.list[0];
+        *host.ip_addresses.lock() = vec![silent.local_addr().unwrap().ip(), address.ip()];
+        let accept = async {
+            let (mut stream, _) = server.accept().await.unwrap();
+            stream.read_u32().await.unwrap();
+            stream.write_all(GREETING).await.unwrap();
+            stream
+        };
+        let exchange = async { tokio::join!(host.open_connection(), accept) };
+        let (connection, _stream) = timeout(HEALTH_CHECK_TIMEOUT, exchange).await.unwrap();
+        connection.unwrap();
+        assert_eq!(host.ip_addresses.lock()[0], address.ip());
     }
 }

@@ -16,6 +16,9 @@ pub struct Key {
     /// Of the changed row. Without `joins`, the only one is the `loan_id`.
     expressions: Vec<String>,
     joins: Vec<Join>,
+    /// Those that `expressions` read, quoted for SQL.
+    #[serde(skip)]
+    pub column_names: Vec<String>,
 }
 
 /// Finds the rows of `table` whose `inputs` equal the previous step's values, and returns their `outputs`.
@@ -28,6 +31,11 @@ struct Join {
 }
 
 impl Key {
+    /// Returns the expression of the changed row that is the `loan_id`, unless joins lead to it.
+    pub fn get_loan_id(&self) -> Option<&str> {
+        self.joins.is_empty().then(|| &*self.expressions[0])
+    }
+
     /// Returns the SQL of the text that a trigger logs. It is NULL only for a NULL `loan_id`.
     pub fn format_logged_value(&self) -> String {
         let texts = self
@@ -72,6 +80,10 @@ impl Key {
         Self {
             expressions: list_expressions(target),
             joins: [vec![join], self.joins.clone()].concat(),
+            column_names: target
+                .iter()
+                .flat_map(|term| term.column_names.clone())
+                .collect(),
         }
     }
 }
@@ -85,16 +97,13 @@ pub fn derive_keys(
     let mut lineage = Lineage::new(definitions);
     let mut scan_keys = HashMap::new();
     for &oid in relation_oids {
-        let columns = lineage.add_relation(oid)?;
-        let origin = (definitions.columns.iter())
-            .find(|column| column.relation_oid == oid && column.name == "loan_id")
-            .and_then(|column| columns.get(&column.number));
-        for term in origin.iter().flat_map(|origin| origin.list_terms()) {
+        for term in lineage.add_loan_relation(oid)?.list_terms() {
             // A deletion from a nullable scan can leave a row without a `loan_id`.
             if !lineage.nullable_scans.contains(&term.scan_index) {
                 let key = Key {
                     expressions: vec![term.expression.clone()],
                     joins: Vec::new(),
+                    column_names: term.column_names.clone(),
                 };
                 scan_keys.insert(term.scan_index, vec![key]);
             }

@@ -5,16 +5,18 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
+    branches::Branch,
     catalog::{Dependency, ObjectKind, Relation, UsedColumn, list_used_columns},
     columns::LoanColumns,
     connection::Connection,
     control::ControlQuery,
+    definitions::Definitions,
 };
 use crate::config::PostgresqlConfig;
 
 const TEXT_SETTING_QUERY: &str = "
     SELECT format('SET %s = %L', name, current_setting(name))
-    FROM unnest(ARRAY['DateStyle', 'TimeZone', 'IntervalStyle', 'extra_float_digits', 'bytea_output']) AS name";
+    FROM unnest(ARRAY['DateStyle', 'TimeZone', 'IntervalStyle', 'extra_float_digits', 'bytea_output', 'lc_monetary']) AS name";
 
 /// The relation of loans and its control relation, as one transaction sees them.
 pub struct Layout {
@@ -22,11 +24,14 @@ pub struct Layout {
     pub columns: LoanColumns,
     pub dependencies: Vec<Dependency>,
     pub used_columns: Vec<UsedColumn>,
+    /// Of `dependencies`, and of those of a control relation that has a row for each loan.
+    pub definitions: Definitions,
+    pub branches: Vec<Branch>,
     /// A `SET` clause for each setting of the agent's session on which the text of a value depends.
     pub text_settings: Vec<String>,
     pub control_query: ControlQuery,
     control_oid: u32,
-    control_dependencies: Vec<Dependency>,
+    pub control_dependencies: Vec<Dependency>,
     /// The control relation reads none of the loans' tables, so it shows rows that those have lost.
     pub has_independent_control: bool,
 }
@@ -77,8 +82,14 @@ impl Layout {
                 object.kind != ObjectKind::OpaqueFunction && !stored_oids.contains(&object.oid);
         }
         let setting_rows = connection.query_rows(TEXT_SETTING_QUERY, &[]).await?;
+        let has_loan_rows = control_query.subtotal_cells.is_some();
+        let objects =
+            (dependencies.iter()).chain(control_dependencies.iter().filter(|_| has_loan_rows));
+        let definitions = Definitions::read(connection, &Vec::from_iter(objects)).await?;
         Ok(Self {
-            used_columns: list_used_columns(connection, &dependencies).await?,
+            used_columns: list_used_columns(connection, &Vec::from_iter(&dependencies)).await?,
+            branches: Branch::list(&definitions, &dependencies, relation.oid)?,
+            definitions,
             text_settings: setting_rows.iter().map(|row| row.get(0)).collect(),
             relation,
             columns,
@@ -92,14 +103,13 @@ impl Layout {
 
     /// Returns the OIDs of the relation, and of a control relation that has a row for each loan.
     pub fn list_followed_relations(&self) -> Vec<u32> {
-        let control_oid =
-            (self.control_query.changed_loans_query.as_ref()).map(|_| self.control_oid);
+        let control_oid = (self.control_query.subtotal_cells.as_ref()).map(|_| self.control_oid);
         [self.relation.oid].into_iter().chain(control_oid).collect()
     }
 
     /// Returns the dependencies of [`Self::list_followed_relations`].
     pub fn list_followed_objects(&self) -> Vec<&Dependency> {
-        let has_loan_rows = self.control_query.changed_loans_query.is_some();
+        let has_loan_rows = self.control_query.subtotal_cells.is_some();
         let mut keys = HashSet::new();
         (self.dependencies.iter())
             .chain(self.control_dependencies.iter().filter(|_| has_loan_rows))

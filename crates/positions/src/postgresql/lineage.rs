@@ -17,11 +17,11 @@ use super::{
 };
 
 // The values of `RTEKind`, `JoinType` and `SetOperation`. Version 18 has added `RTE_GROUP`.
-const RTE_RELATION: u32 = 0;
-const RTE_SUBQUERY: u32 = 1;
-const RTE_JOIN: u32 = 2;
-const RTE_CTE: u32 = 6;
-const RTE_GROUP: u32 = 9;
+pub const RTE_RELATION: u32 = 0;
+pub const RTE_SUBQUERY: u32 = 1;
+pub const RTE_JOIN: u32 = 2;
+pub const RTE_CTE: u32 = 6;
+pub const RTE_GROUP: u32 = 9;
 const JOIN_INNER: u32 = 0;
 const JOIN_LEFT: u32 = 1;
 const JOIN_RIGHT: u32 = 3;
@@ -81,7 +81,7 @@ impl<'a> Lineage<'a> {
     }
 
     /// Adds one use of a view or a table.
-    pub fn add_relation(&mut self, oid: u32) -> Result<Columns> {
+    fn add_relation(&mut self, oid: u32) -> Result<Columns> {
         if let Some(tree) = self.definitions.trees.get(&(false, oid)) {
             return self.add_query(tree.items.first().context("a view has no query")?, None);
         }
@@ -95,12 +95,23 @@ impl<'a> Lineage<'a> {
             let term = Term {
                 scan_index: self.table_oids.len(),
                 expression: column.name.clone(),
+                column_names: vec![column.name.clone()],
                 key_type: get_key_type(self.definitions, column.type_oid, column.collation_oid),
             };
             columns.insert(column.number, Origin(vec![Some(term)]));
         }
         self.table_oids.push(oid);
         Ok(columns)
+    }
+
+    /// Adds one use of a relation, and returns the origin of its `loan_id`.
+    pub fn add_loan_relation(&mut self, oid: u32) -> Result<Origin> {
+        let mut columns = self.add_relation(oid)?;
+        let column = (self.definitions.columns.iter())
+            .find(|column| column.relation_oid == oid && column.name == "loan_id");
+        Ok(column
+            .and_then(|column| columns.remove(&column.number))
+            .unwrap_or_default())
     }
 
     /// No equijoin leads from a function's caller to these scans.
@@ -405,7 +416,7 @@ impl<'a> Lineage<'a> {
     }
 }
 
-fn parse_variable(variable: &Node) -> Result<(usize, usize, i16)> {
+pub fn parse_variable(variable: &Node) -> Result<(usize, usize, i16)> {
     Ok((
         variable.parse_field("varlevelsup")?,
         variable.parse_field("varno")?,
@@ -423,7 +434,7 @@ fn is_function_of(expression: &Node, keys: &[&Node]) -> bool {
         .all(|node| parse_variable(node).is_ok_and(|variable| key_variables.contains(&variable)))
 }
 
-fn find_node<'a>(nodes: &'a [Node], field_name: &str, value: &Node) -> Result<&'a Node> {
+pub fn find_node<'a>(nodes: &'a [Node], field_name: &str, value: &Node) -> Result<&'a Node> {
     (nodes.iter())
         .find(|node| {
             node.get_field(field_name)

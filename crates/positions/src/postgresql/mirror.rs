@@ -20,13 +20,12 @@ use tokio::{
 use super::{
     PostgresqlError, SourceContext,
     barrier::{ActiveBook, Barrier, Fault},
-    change_log::prune_changes,
     changes::{Changes, Cursor, SubtotalMismatch},
     connection::{Connection, format_settings},
     copy::find_loan_id,
     error::{is_cancellation, is_transient},
-    health::HealthyHost,
-    snapshot::{Currency, Snapshot, load_snapshot},
+    health::{HealthyHost, HostList},
+    snapshot::{Currency, Snapshot, SnapshotRequest, load_snapshot},
     timing::{LOOKUP_TIMEOUT, MIN_READ_INTERVAL, POLL_INTERVAL, RETRY_DELAY, SNAPSHOT_TIMEOUT},
 };
 use crate::{Book, BookRules, BookStatistics, LoanKey};
@@ -44,9 +43,6 @@ pub fn register_counters() {
     }
 }
 
-/// The result of the last health check. The list is empty only before the first.
-pub type HostList = Result<Vec<HealthyHost>, PostgresqlError>;
-
 /// Where the book's changes are read.
 struct Upstream {
     host: HealthyHost,
@@ -58,6 +54,7 @@ struct Upstream {
 struct Load {
     future: BoxFuture<'static, Result<Snapshot>>,
     read_number: u64,
+    hosts: Vec<HealthyHost>,
 }
 
 pub struct Mirror {
@@ -72,6 +69,8 @@ pub struct Mirror {
     load: Option<Load>,
     load_started_at: Instant,
     next_load_at: Instant,
+    /// Set while `next_load_at` is the delay after a failure, which spares only these hosts.
+    failed_hosts: Option<Vec<HealthyHost>>,
     /// Agents whose snapshots supersede each other take at most one early snapshot in each interval.
     next_early_load_at: Instant,
     background_tasks: JoinSet<()>,
@@ -98,6 +97,7 @@ impl Mirror {
             load: None,
             load_started_at: Instant::now(),
             next_load_at: Instant::now(),
+            failed_hosts: None,
             next_early_load_at: Instant::now(),
             background_tasks: JoinSet::new(),
             snapshot_count: counter!(SNAPSHOT_METRIC),
@@ -152,25 +152,39 @@ impl Mirror {
                 None => self.require_snapshot(anyhow!("the primary has restarted or changed")),
             }
         }
+        let is_untried = |failed_hosts: &mut Vec<HealthyHost>| {
+            (hosts.iter()).any(|host| {
+                failed_hosts
+                    .iter()
+                    .all(|failed| failed.server != host.server)
+            })
+        };
+        if self.failed_hosts.take_if(is_untried).is_some() {
+            self.next_load_at = Instant::now();
+        }
+        let mut min_as_of = self.versions.borrow().active.map(|version| version.as_of);
         if self.barrier.is_superseded.swap(false, Ordering::Relaxed)
             && self.load.is_none()
             && self.next_early_load_at <= Instant::now()
         {
             self.next_load_at = Instant::now();
             self.next_early_load_at = Instant::now() + self.context.snapshot_interval;
+            min_as_of = min_as_of.map(|as_of| as_of.add_ms(1));
         }
         if hosts.is_empty() {
             self.next_load_at = Instant::now() + MIN_READ_INTERVAL;
         } else if self.load.is_none() && self.next_load_at <= Instant::now() {
-            self.load_started_at = Instant::now();
+            (self.load_started_at, self.failed_hosts) = (Instant::now(), None);
+            let request = SnapshotRequest {
+                hosts: self.hosts.clone(),
+                rules,
+                min_as_of,
+                is_periodic: self.upstream.is_some(),
+            };
             self.load = Some(Load {
                 read_number: self.barrier.start_read(),
-                future: Box::pin(load_snapshot(
-                    self.context.clone(),
-                    hosts,
-                    rules,
-                    self.upstream.is_some(),
-                )),
+                future: Box::pin(load_snapshot(self.context.clone(), request)),
+                hosts,
             });
         }
         Ok(())
@@ -273,11 +287,9 @@ impl Mirror {
     }
 
     async fn finish_load(&mut self, result: Result<Snapshot>) {
-        let read_number = self
-            .load
-            .take()
-            .expect("the load has just ended")
-            .read_number;
+        let Load {
+            read_number, hosts, ..
+        } = self.load.take().expect("the load has just ended");
         let duration = self.load_started_at.elapsed();
         // A relation that is refused, or that is slow to copy, keeps at most half a core of the server busy.
         self.next_load_at = Instant::now() + duration.max(RETRY_DELAY);
@@ -285,6 +297,7 @@ impl Mirror {
             Ok(snapshot) => return self.activate_snapshot(snapshot, read_number).await,
             Err(error) => error,
         };
+        self.failed_hosts = Some(hosts);
         let max_book_age = self.context.snapshot_interval + 2 * SNAPSHOT_TIMEOUT;
         if is_transient(&error)
             && (self.upstream.as_ref())
@@ -342,10 +355,6 @@ impl Mirror {
                     connection,
                     loaded_at: Instant::now(),
                 });
-                if self.background_tasks.is_empty() {
-                    self.background_tasks
-                        .spawn(prune_change_log(self.context.clone(), host));
-                }
                 None
             }
         };
@@ -438,16 +447,6 @@ async fn read_while_healthy(
     }
 }
 
-async fn prune_change_log(context: Arc<SourceContext>, host: HealthyHost) {
-    let prune = async {
-        let connection = context.hosts.list[host.index].open_connection().await?;
-        prune_changes(&connection, &context.config.change_log_schema).await
-    };
-    if let Err(error) = prune.await {
-        tracing::warn!(error = format!("{error:#}"), "cannot prune the change log");
-    }
-}
-
 async fn report_missed_change(
     context: Arc<SourceContext>,
     host: HealthyHost,
@@ -459,7 +458,10 @@ async fn report_missed_change(
             .open_connection()
             .await
             .ok()?;
-        let statements = format!("BEGIN READ ONLY; {}", format_settings(SNAPSHOT_TIMEOUT));
+        let statements = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}",
+            format_settings(SNAPSHOT_TIMEOUT)
+        );
         connection
             .run_statements(&statements, SNAPSHOT_TIMEOUT)
             .await

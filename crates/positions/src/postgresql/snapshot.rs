@@ -5,30 +5,33 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use bulwark_types::book::BookVersion;
+use bulwark_types::{book::BookVersion, time::Timestamp};
 use tokio::{
-    sync::oneshot,
+    sync::{oneshot, watch},
     time::{Instant, timeout},
 };
 
 use super::{
     SourceContext,
+    branch_samples::BranchSamples,
     change_log::ChangeLog,
     changes::Cursor,
-    connection::{Connection, SERVER_STATE_QUERY, ServerState, format_settings},
+    connection::{
+        Connection, DISABLE_TRANSACTION_TIMEOUT, READ_COMMITTED, SERVER_STATE_QUERY, ServerState,
+        format_settings,
+    },
     control::{Expiry, format_milliseconds, parse_milliseconds},
     copy::copy_book,
     error::{QueryError, is_transient},
-    health::HealthyHost,
+    health::{HealthyHost, HostList},
     layout::{Layout, resolve_relations},
+    loan_query::ReadStrategy,
     table_names,
-    timing::SNAPSHOT_TIMEOUT,
+    timing::{READ_TIMEOUT, SNAPSHOT_TIMEOUT},
     units::check_units,
 };
 use crate::{Book, BookRules, config::PostgresqlMode};
 
-/// A damaged index returns fewer rows without an error.
-const DISABLE_INDEXES: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = off";
 /// Ends the statement of an abandoned snapshot. A server on Windows refuses the setting.
 const DETECT_DISCONNECTION: &str =
     "SELECT set_config('client_connection_check_interval', '1s', true) WHERE version() ~ 'linux'";
@@ -36,6 +39,15 @@ const DETECT_DISCONNECTION: &str =
 const CAUGHT_UP_CHANGE_COUNT: usize = 200;
 const PERIODIC_NICE_INCREMENT: i32 = 10;
 const MAX_CATCH_UP_READ_COUNT: usize = 8;
+
+pub struct SnapshotRequest {
+    /// The snapshot is of the first of the hosts that are healthy at its start and that has a valid book.
+    pub hosts: watch::Receiver<HostList>,
+    pub rules: BookRules,
+    /// A standby or a copy with an earlier book is skipped.
+    pub min_as_of: Option<Timestamp>,
+    pub is_periodic: bool,
+}
 
 /// A validated book.
 pub struct Snapshot {
@@ -53,18 +65,15 @@ pub enum Currency {
     Dated(BookVersion, Expiry),
 }
 
-/// Loads the book from the first of `hosts` that has a valid one, on threads of its own.
-/// Dropping the future ends the load.
+/// Loads the book on threads of its own. Dropping the future ends the load.
 pub async fn load_snapshot(
     context: Arc<SourceContext>,
-    hosts: Vec<HealthyHost>,
-    rules: BookRules,
-    is_periodic: bool,
+    request: SnapshotRequest,
 ) -> Result<Snapshot> {
     let (mut sender, receiver) = oneshot::channel();
     let load = move || {
         // Checks do not wait for a periodic snapshot. On Linux this applies to one thread and those that it starts.
-        if is_periodic {
+        if request.is_periodic {
             _ = rustix::process::nice(PERIODIC_NICE_INCREMENT);
         }
         let result = tokio::runtime::Builder::new_current_thread()
@@ -73,7 +82,7 @@ pub async fn load_snapshot(
             .map(|runtime| {
                 runtime.block_on(async {
                     tokio::select! {
-                        result = try_hosts(&context, &hosts, rules) => result,
+                        result = try_hosts(&context, &request) => result,
                         () = sender.closed() => bail!("the snapshot was abandoned"),
                     }
                 })
@@ -87,39 +96,41 @@ pub async fn load_snapshot(
 }
 
 /// The error is transient only if that of every host is.
-async fn try_hosts(
-    context: &SourceContext,
-    hosts: &[HealthyHost],
-    rules: BookRules,
-) -> Result<Snapshot> {
-    let mut errors = Vec::new();
-    for &host in hosts {
-        let result = timeout(
-            SNAPSHOT_TIMEOUT,
-            read_snapshot(context, host, rules.clone()),
-        )
-        .await;
-        match result.unwrap_or_else(|_| Err(QueryError::NoResponse(SNAPSHOT_TIMEOUT).into())) {
+async fn try_hosts(context: &SourceContext, request: &SnapshotRequest) -> Result<Snapshot> {
+    let (mut errors, mut health) = (Vec::new(), request.hosts.clone());
+    let hosts = health.borrow().clone().unwrap_or_default();
+    for host in hosts {
+        // While no host is healthy, this one may only be slow, and no other can take its place.
+        let is_replaced = |hosts: &HostList| {
+            (hosts.as_ref())
+                .is_ok_and(|hosts| hosts.iter().all(|other| other.server != host.server))
+        };
+        let result = tokio::select! {
+            biased;
+            Ok(_) = health.wait_for(is_replaced) => Err(QueryError::Unhealthy.into()),
+            result = timeout(SNAPSHOT_TIMEOUT, read_snapshot(context, host, request)) => {
+                result.unwrap_or_else(|_| Err(QueryError::NoResponse(SNAPSHOT_TIMEOUT).into()))
+            }
+        };
+        match result {
             Ok(snapshot) => return Ok(snapshot),
             Err(error) => errors.push(error.context(context.hosts.list[host.index].label.clone())),
         }
     }
-    Err(errors
-        .into_iter()
-        .min_by_key(is_transient)
-        .context("no host is usable")?)
+    Err((errors.into_iter().min_by_key(is_transient))
+        .unwrap_or_else(|| QueryError::Unhealthy.into()))
 }
 
 async fn read_snapshot(
     context: &SourceContext,
     host: HealthyHost,
-    rules: BookRules,
+    request: &SnapshotRequest,
 ) -> Result<Snapshot> {
     let (config, address) = (&context.config, &context.hosts.list[host.index]);
     let connection = address.open_connection().await?;
     // Read before the snapshot, which then has at least that commit. It fails on Amazon Aurora.
     let replay_query = format!(
-        "SELECT {}",
+        "{READ_COMMITTED} SELECT {}",
         format_milliseconds("pg_last_xact_replay_timestamp()")
     );
     let replayed_at = match host.server.is_standby {
@@ -127,6 +138,15 @@ async fn read_snapshot(
             .and_then(|row| parse_milliseconds(row.get(0)?)),
         false => None,
     };
+    // A primary's book is the bank's own, even if it is dated earlier.
+    let min_as_of = request
+        .min_as_of
+        .filter(|_| host.server.is_standby || host.may_be_copy);
+    let check_lag = |as_of| match min_as_of.is_some_and(|min_as_of| as_of < min_as_of) {
+        true => Err(QueryError::Lagging),
+        false => Ok(()),
+    };
+    replayed_at.map_or(Ok(()), check_lag)?;
     let started_at = Instant::now();
     let (layout, snapshot) = begin_snapshot(&connection, context, host.server).await?;
     table_names::check_renames(&connection, context, host.server, &layout).await?;
@@ -140,10 +160,15 @@ async fn read_snapshot(
         let row = connection.query_row(&fingerprint_query).await?;
         let fingerprint = row.get(0).unwrap_or_default().to_owned();
         notes = change_log.list_notes();
+        let strategy = ReadStrategy::select(&connection, &layout).await?;
+        if strategy == ReadStrategy::AllLoans {
+            notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and each join, and write a subquery with GROUP BY as a LATERAL one".into());
+        }
         installation = Some((
             fingerprint_query,
             fingerprint,
             change_log.list_reload_causes(),
+            strategy,
         ));
     }
     if !layout.has_independent_control {
@@ -151,16 +176,15 @@ async fn read_snapshot(
     }
 
     connection
-        .run_statements(
-            &format!("SAVEPOINT catalog; {DISABLE_INDEXES}"),
-            SNAPSHOT_TIMEOUT,
-        )
+        .run_statements("SAVEPOINT catalog", SNAPSHOT_TIMEOUT)
         .await?;
-    let (mut book, unusable_totals, mut control) =
-        (copy_book(&connection, &layout, rules).await).context(layout.relation.name.clone())?;
+    let (mut book, unusable_amounts, mut control) =
+        (copy_book(&connection, &layout, request.rules.clone()).await)
+            .context(layout.relation.name.clone())?;
     connection
         .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
         .await?;
+    let branch_samples = BranchSamples::read(&connection, context, &layout, &book).await?;
     // The lock does not cover a partition that was attached after it.
     let dependencies = layout.relation.list_dependencies(&connection).await?;
     ensure!(
@@ -182,14 +206,16 @@ async fn read_snapshot(
         control.has_stored_as_of() || !host.may_be_copy,
         "connection lists unrelated servers, so one can be an outdated copy, but as_of is the current time; store as_of with the loans"
     );
-    control.check_book(&book, unusable_totals)?;
+    control.check_book(&book, &unusable_amounts)?;
     check_units(&book, context.expected_means)?;
+    branch_samples.check_units()?;
     ensure!(
         control.has_stored_as_of() || !host.server.is_standby || replayed_at.is_some(),
         "the standby reports no replayed commit, so its lag is unknown; commit a heartbeat on its primary, or store as_of"
     );
     let is_lagging = replayed_at.is_some_and(|time| time < control.as_of);
     control.as_of = control.as_of.min(replayed_at.unwrap_or(control.as_of));
+    check_lag(control.as_of)?;
     let expiry = control.build_expiry(started_at, context.max_age).map_err(|error| match is_lagging {
         true => error.context("as_of is the standby's last commit; also list its primary, or commit a heartbeat there"),
         false => error,
@@ -203,9 +229,9 @@ async fn read_snapshot(
             },
             expiry,
         ),
-        Some((fingerprint_query, fingerprint, reload_causes)) => {
+        Some((fingerprint_query, fingerprint, reload_causes, strategy)) => {
             let compares_totals = layout.has_independent_control
-                && layout.control_query.changed_loans_query.is_none()
+                && layout.control_query.subtotal_cells.is_none()
                 && !config.compare_totals_at_snapshots_only;
             let mut cursor = Cursor {
                 snapshot,
@@ -215,7 +241,9 @@ async fn read_snapshot(
                 fingerprint,
                 reload_causes,
                 control_query: compares_totals.then_some(layout.control_query),
-                unusable_totals,
+                strategy,
+                unusable_amounts,
+                branch_samples,
                 expiry: control.has_stored_as_of().then_some(expiry),
                 max_age: context.max_age,
                 expected_means: context.expected_means,
@@ -249,9 +277,17 @@ async fn begin_snapshot(
     context: &SourceContext,
     server: ServerState,
 ) -> Result<(Layout, String)> {
+    (connection.run_statements(
+        &format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}",
+            format_settings(READ_TIMEOUT)
+        ),
+        READ_TIMEOUT,
+    ))
+    .await?;
     let relations = resolve_relations(connection, &context.config).await?;
     let mut statements = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; ",
+        "COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; ",
         format_settings(SNAPSHOT_TIMEOUT)
     );
     for relation in relations.iter().filter(|relation| relation.is_lockable) {
@@ -265,7 +301,10 @@ async fn begin_snapshot(
         QueryError::ServerReplaced
     );
     connection
-        .run_statements(DETECT_DISCONNECTION, SNAPSHOT_TIMEOUT)
+        .run_statements(
+            &format!("{DETECT_DISCONNECTION}; {DISABLE_TRANSACTION_TIMEOUT}"),
+            SNAPSHOT_TIMEOUT,
+        )
         .await?;
     ensure!(
         resolve_relations(connection, &context.config).await? == relations,

@@ -15,6 +15,8 @@ pub struct Term {
     /// Identifies one use of a table in a definition.
     pub scan_index: usize,
     pub expression: String,
+    /// The columns that `expression` reads, quoted for SQL.
+    pub column_names: Vec<String>,
     /// The SQL type in which it is compared, if its equality is known.
     pub key_type: Option<&'static str>,
 }
@@ -69,6 +71,7 @@ impl Origin {
                 .find(|term| term.scan_index == left.scan_index)?;
             Some(Term {
                 expression: format!("({} || {})", left.expression, right.expression),
+                column_names: [&left.column_names[..], &right.column_names].concat(),
                 ..left
             })
         })

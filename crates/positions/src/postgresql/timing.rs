@@ -16,7 +16,7 @@ pub const LOCK_TIMEOUT: Duration = Duration::from_millis(700);
 pub const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A connection outlasts a change of DNS or of a load balancer, so the health check replaces its own.
 pub const MAX_HEALTH_CONNECTION_AGE: Duration = Duration::from_secs(5);
-/// Covers name resolution, TCP, TLS and authentication.
+/// For name resolution, and again for TCP, TLS and authentication.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a dropped connection may take to close in order.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);

@@ -3,6 +3,7 @@
 //! Invariant: the range that is accepted around a stated mean never contains both an amount and 100 times that amount.
 
 use anyhow::{Result, ensure};
+use bulwark_sealing::VALUE_COUNT;
 
 use crate::{AMOUNT_COLUMNS, Book, config::ExpectedMeans};
 
@@ -10,6 +11,14 @@ const MAX_MEAN_RATIO: i128 = 10;
 
 /// The error has no amount of the book.
 pub fn check_units(book: &Book, expected_means: ExpectedMeans) -> Result<()> {
+    check_means(book.get_mean_cents(), expected_means)
+}
+
+/// Checks each of `means` that is known.
+pub fn check_means(
+    means: [Option<i128>; VALUE_COUNT],
+    expected_means: ExpectedMeans,
+) -> Result<()> {
     let ExpectedMeans::Stated {
         balance,
         variable_rate_balance,
@@ -18,7 +27,7 @@ pub fn check_units(book: &Book, expected_means: ExpectedMeans) -> Result<()> {
     else {
         return Ok(());
     };
-    let means = book.get_mean_cents().into_iter().zip(AMOUNT_COLUMNS);
+    let means = means.into_iter().zip(AMOUNT_COLUMNS);
     for ((mean, column), expected) in means.zip([balance, variable_rate_balance, monthly_payment]) {
         let expected = i128::from(expected.get());
         ensure!(

@@ -2,17 +2,6 @@
 
 use crate::support::*;
 
-/// Returns a server that logs each statement, for [`count_snapshots`].
-fn start_logging_server() -> Server {
-    let server = Server::start();
-    server.run_sql("ALTER ROLE bulwark SET log_statement = 'all'");
-    server
-}
-
-fn count_snapshots(server: &Server) -> usize {
-    server.read_log().matches("REPEATABLE READ").count()
-}
-
 #[test]
 fn insert_update_and_delete_count_at_once_and_the_server_sees_no_borrower() {
     let server = start_logging_server();
@@ -200,7 +189,7 @@ fn key_has_the_same_text_under_any_settings_of_the_writer() {
             source.assert_balance(CUSTOMER, balance);
         }
         // Snapshots would give the same balances.
-        let query = "SELECT bool_and(key IS NOT NULL) FROM bulwark.loan_changes";
+        let query = "SELECT bool_and(key_number > 0) FROM bulwark.loan_changes";
         assert_eq!(server.run_sql(query), "t", "{expression}");
     }
 }

@@ -120,3 +120,17 @@ fn password_that_reads_as_a_host_is_not_shown() {
             .contains("secret-part")
     );
 }
+
+#[test]
+fn timeouts_of_the_role_end_no_snapshot() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "INSERT INTO loans SELECT id, 400000000 + id, 1, 1 FROM generate_series(10, 100000) AS id; {} {}",
+        store_totals("loans"),
+        "DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS SELECT totals.* FROM totals, pg_sleep(1.5);
+         ALTER ROLE bulwark SET idle_in_transaction_session_timeout = 1"
+    ));
+    // Version 17 has added it.
+    _ = server.try_sql("ALTER ROLE bulwark SET transaction_timeout = '1s'");
+    server.open_source(SNAPSHOTS).assert_balance(DEBTOR, DEBT);
+}

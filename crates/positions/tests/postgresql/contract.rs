@@ -39,6 +39,31 @@ fn numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower() {
     }
     open_source("borrower::int", &["#{1,9}"]).assert_balance(DEBTOR, DEBT);
     open_source("borrower::int", &["9{9}", "A9{9}"]).assert_refused("leading zeros");
+    server.run_sql(
+        "ALTER TABLE loans ADD number int; UPDATE loans SET number = borrower::int;
+         CREATE FUNCTION format_id(id int) RETURNS text RETURN id::text;
+         CREATE FUNCTION pad_id(id text) RETURNS text RETURN lpad(id, 9, '0');
+         CREATE VIEW texts AS WITH w AS (SELECT id, borrower AS ssn FROM loans WHERE id < 0 UNION SELECT id, number::varchar FROM loans) TABLE w LIMIT 9",
+    );
+    for expression in [
+        "number::text",
+        "trim(coalesce(number::text, borrower))",
+        "CASE id WHEN 3 THEN borrower ELSE number || '' END",
+        "to_char(number, 'FM999999999')",
+        "format_id(number)",
+        "(SELECT max(ssn) FROM texts JOIN totals ON true WHERE texts.id = loans.id GROUP BY id)",
+    ] {
+        println!("{expression}");
+        open_source(expression, &["9{8}", "9{9}"]).assert_refused("leading zeros");
+    }
+    for expression in [
+        "to_char(number, 'FM000000000')",
+        "right('000' || number, 9)",
+        "pad_id(number::text)",
+        "CASE WHEN number::text > '' THEN borrower END",
+    ] {
+        open_source(expression, &["9{8}", "9{9}"]).assert_balance(DEBTOR, DEBT);
+    }
 }
 
 #[test]
@@ -180,6 +205,9 @@ fn invalid_amount_fails_only_its_borrower() {
         "(NULL, 1)",
         "(1, 2315.5)",
         "(1, 1e20)",
+        "(1, 1e40)",
+        "(1, 'NaN')",
+        "(1, 'Infinity')",
         "(1e15, 1)",
         "(1, -1)",
         "(-400, 0)",
@@ -200,6 +228,37 @@ fn invalid_amount_fails_only_its_borrower() {
         .assert_balance(DEBTOR, 400);
     server.run_sql("UPDATE loans SET balance = 400 WHERE id = 1");
     follower.assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn fraction_of_a_cent_fails_only_its_holders_and_needs_no_snapshot() {
+    let server = start_logging_server();
+    let rows = "(SELECT id, unnest(ARRAY[borrower] || CASE id WHEN 1 THEN ARRAY['400000004'] END) AS borrower, balance, payment FROM loans) l";
+    // The totals have the joint loan 1 once, or once for each holder.
+    for summed_rows in ["loans", rows] {
+        server.reset_book();
+        let store_totals = store_totals(summed_rows) + "UPDATE totals SET row_count = 4;";
+        server.run_sql(&format!(
+            "UPDATE loans SET payment = 400.5 WHERE id = 1; {} {store_totals} {USE_STORED_TOTALS}",
+            define_view(rows)
+        ));
+        let snapshot_count = count_snapshots(&server);
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(CUSTOMER, 500);
+        for (payment, is_usable) in [("77.25", false), ("3", true), ("0.999", false)] {
+            server.run_sql(&format!(
+                "UPDATE loans SET payment = {payment} WHERE id = 1; {store_totals}"
+            ));
+            source.assert_balance(CUSTOMER, 500);
+            assert_eq!(
+                wait_until(|| source.look_up(DEBTOR)).positions[0].is_usable(),
+                is_usable
+            );
+        }
+        assert_eq!(count_snapshots(&server), snapshot_count + 1);
+        server.run_sql("UPDATE loans SET payment = 9.999 WHERE id = 1");
+        source.assert_refused("differs from control_relation");
+    }
 }
 
 #[test]

@@ -153,3 +153,27 @@ fn connections_follow_an_address_that_has_moved() {
     source.wait_for_balance(APPLICANT, NEW_DEBT);
     former.wait_until_true("SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'bulwark'");
 }
+
+#[test]
+fn host_that_hangs_during_a_snapshot_is_left_for_the_promoted_one() {
+    let primary = Server::start();
+    let delay = format!(
+        "500 * (current_setting('unix_socket_directories') = '{}')::int",
+        primary.get_directory().display()
+    );
+    primary.run_sql("GRANT pg_read_all_settings TO bulwark");
+    primary.run_sql(&derive_control(&format!("loans, pg_sleep({delay})")));
+    primary.install_change_log(FOLLOW).unwrap();
+    let promoted = primary.start_standby();
+    let source = Source::open(
+        &build_connection(&[primary.get_directory(), promoted.get_directory()]),
+        FOLLOW,
+    );
+    primary
+        .wait_until_true("SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    let _paused = primary.pause();
+    source.wait_until_refused("did not answer");
+    promoted.run_pg_ctl("promote");
+    promoted.run_sql(NEW_LOAN);
+    source.assert_balance(APPLICANT, NEW_DEBT);
+}

@@ -10,7 +10,7 @@ use crate::support::*;
 const TABLES: &str = "
     CREATE TABLE a (id int PRIMARY KEY, x int, y bigint, v int); CREATE TABLE b (LIKE a INCLUDING ALL); CREATE TABLE c (LIKE a INCLUDING ALL);
     INSERT INTO a SELECT id, id % 3, id % 2, id FROM generate_series(0, 3) AS id; INSERT INTO b TABLE a; INSERT INTO c TABLE a;
-    CREATE FUNCTION sum_b(key int) RETURNS bigint IMMUTABLE RETURN (SELECT sum(v) FROM b WHERE x = key)";
+    CREATE FUNCTION sum_b(key int) RETURNS bigint STABLE RETURN (SELECT sum(v) FROM b WHERE x = key)";
 /// Each query returns a unique ID and a balance.
 const KEYED_QUERIES: &[&str] = &[
     "SELECT a.id, a.v + b.v + c.v FROM a, b, c WHERE b.id = a.x AND c.id = b.y",
@@ -47,10 +47,6 @@ const UNKEYED_QUERIES: &[&str] = &[
     "WITH RECURSIVE r AS (SELECT id, v, 0 AS depth FROM a UNION ALL SELECT a.id, r.v, depth + 1 FROM r JOIN a ON a.x = r.id WHERE depth < 2)
      SELECT id, sum(v) FROM r GROUP BY id",
 ];
-
-fn define_views(rows: &str) -> String {
-    define_view(rows) + &derive_control(rows)
-}
 
 /// Compares the book with the server's own result after each of a series of random commits.
 fn compare_with_server(queries: &[&str], is_keyed: bool) {
@@ -106,7 +102,11 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
             "{query}"
         );
         if is_keyed {
-            assert_eq!(server.run_sql("TABLE bulwark.loan_changes EXCEPT SELECT * FROM bulwark.loan_changes WHERE key > ''"), "", "{query}");
+            assert_eq!(
+                server.run_sql("SELECT * FROM bulwark.loan_changes WHERE key_number <= 0"),
+                "",
+                "{query}"
+            );
         }
     }
 }
@@ -147,12 +147,32 @@ fn new_loan_without_a_loan_id_is_refused_at_once() {
 fn view_that_changes_without_a_write_is_not_followed() {
     let server = Server::start();
     server.run_sql("CREATE SEQUENCE counter; GRANT SELECT ON counter TO bulwark; CREATE FUNCTION get_time() RETURNS timestamptz IMMUTABLE RETURN now()");
+    server.run_sql(
+        "CREATE FUNCTION is_past(start timestamptz, as_of timestamptz DEFAULT now()) RETURNS bool STABLE RETURN start < as_of;
+         CREATE FUNCTION get_local_date() RETURNS date STABLE SET TimeZone = 'Asia/Tokyo' RETURN current_date;
+         CREATE FUNCTION count_totals() RETURNS bigint IMMUTABLE RETURN (SELECT count(*) FROM totals);
+         CREATE TEXT SEARCH CONFIGURATION words (COPY = simple)",
+    );
     for (condition, cause) in [
         ("now() > '2000-01-01'", "calls pg_catalog.now"),
         (
             "get_time() > '2000-01-01'",
             "public.get_time: it calls pg_catalog.now",
         ),
+        (
+            "is_past('2000-01-01')",
+            "a default argument of public.is_past: it calls pg_catalog.now",
+        ),
+        (
+            "get_local_date() > '2000-01-01'",
+            "public.get_local_date: it sets timezone",
+        ),
+        ("count_totals() > 0", "declare it STABLE"),
+        (
+            "length(to_tsvector('words', borrower)) > 0",
+            "the text search configuration words",
+        ),
+        ("id::oid::regclass::text > ''", "the type regclass"),
         ("localtimestamp > '2000-01-01'", "reads the time"),
         (
             "age(timestamp '2000-01-01') > '1 day'",
@@ -185,13 +205,55 @@ fn view_that_changes_without_a_write_is_not_followed() {
 }
 
 #[test]
+fn function_with_an_unused_default_or_a_harmless_setting_is_followed() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE FUNCTION is_past(start timestamptz, as_of timestamptz DEFAULT now()) RETURNS bool STABLE SECURITY DEFINER
+         SET search_path = '' SET TimeZone = 'Asia/Tokyo' RETURN start::date < as_of::date; {}",
+        define_views("loans WHERE is_past(to_timestamp(id), '2000-01-01')")
+    ));
+    server
+        .install_and_follow(FOLLOW)
+        .assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn row_without_a_loan_id_outside_the_view_needs_no_snapshot() {
+    let server = start_logging_server();
+    server.run_sql(&format!(
+        "ALTER TABLE loans DROP CONSTRAINT loans_pkey, ALTER id DROP NOT NULL; CREATE TABLE people AS SELECT DISTINCT borrower, 0 AS age FROM loans;
+         INSERT INTO people VALUES ('{APPLICANT}', 0); {}",
+        define_views("loans JOIN people USING (borrower) WHERE balance > 0")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    for (statement, balance) in [
+        (
+            &*format!(
+                "INSERT INTO loans VALUES (NULL, '{APPLICANT}', 0, 0), (NULL, '{CUSTOMER}', 0, 0)"
+            ),
+            0,
+        ),
+        ("UPDATE people SET age = 1", 0),
+        (
+            &format!("UPDATE loans SET id = 4, balance = 7 WHERE borrower = '{APPLICANT}'"),
+            7,
+        ),
+    ] {
+        server.run_sql(statement);
+        source.assert_balance(APPLICANT, balance);
+    }
+    assert_eq!(count_snapshots(&server), 1);
+    server.run_sql(&format!("DELETE FROM people WHERE borrower = '{CUSTOMER}'; UPDATE loans SET balance = 1 WHERE id IS NULL"));
+    source.assert_balance(CUSTOMER, 0);
+    server.run_sql(&format!("INSERT INTO people VALUES ('{CUSTOMER}', 0)"));
+    source.assert_refused("loan_id");
+}
+
+#[test]
 fn loan_that_starts_at_midnight_counts_at_once() {
     let server = Server::start();
-    // In this time zone, the day ends in 3 seconds. Only the offset of daylight saving time can have seconds.
-    let set_time_zone = server.run_sql(
-        "SELECT format('SET TimeZone = ''STD0DST-%s,J1/0:00:01,J365/%s''', shift, shift + '23:59:59')
-         FROM make_interval(secs => 86400 - (extract(epoch FROM now())::bigint + 3) % 86400) AS shift",
-    );
+    let set_time_zone = server.format_imminent_midnight();
     server.run_sql(&format!(
         "ALTER DATABASE postgres {set_time_zone}; {set_time_zone}; {NEW_LOAN}; ALTER TABLE loans ADD start_date date DEFAULT '2000-01-01';
          UPDATE loans SET start_date = now() + interval '1 hour' WHERE id = 4; {}",

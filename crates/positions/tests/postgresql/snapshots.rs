@@ -252,3 +252,44 @@ fn future_as_of_stays_refused_after_that_time_and_on_a_standby() {
         source.assert_balance(DEBTOR, DEBT);
     }
 }
+
+#[test]
+fn serializable_default_does_not_bar_a_standby() {
+    let primary = Server::start();
+    primary.run_sql("ALTER ROLE bulwark SET default_transaction_isolation = serializable");
+    let standby = primary.start_standby();
+    assert_eq!(
+        wait_with_heartbeats(&primary, &standby.open_source(SNAPSHOTS)),
+        0
+    );
+}
+
+#[test]
+fn lagging_standby_displaces_no_newer_book() {
+    let primary = Server::start();
+    let standby = primary.start_standby();
+    primary.run_sql(HEARTBEAT);
+    standby.wait_until_true("SELECT pg_last_xact_replay_timestamp() IS NOT NULL");
+    standby.run_sql("SELECT pg_wal_replay_pause()");
+    standby.wait_until_true("SELECT pg_get_wal_replay_pause_state() = 'paused'");
+    primary.run_sql(NEW_LOAN);
+    let connection = build_connection(&[standby.get_directory(), primary.get_directory()]);
+
+    // Another agent has the primary's book.
+    let source = Source::open(&connection, "mode = 'snapshots'\nmax_age_seconds = 3600");
+    source.assert_balance(APPLICANT, 0);
+    source.inner.request_snapshot();
+    source.wait_for_balance(APPLICANT, NEW_DEBT);
+
+    standby.set_agent_access(false);
+    let source = Source::open(&connection, SNAPSHOTS);
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    standby.set_agent_access(true);
+    standby.wait_until_true("SELECT count(*) > 0 FROM pg_stat_activity WHERE usename = 'bulwark'");
+    for balance in 1..4 {
+        primary.run_sql(&format!(
+            "UPDATE loans SET balance = {balance} WHERE id = 3"
+        ));
+        source.wait_for_balance(CUSTOMER, balance);
+    }
+}

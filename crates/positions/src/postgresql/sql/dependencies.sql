@@ -25,14 +25,16 @@ SELECT id, root_id, is_copied, nspname::text, relname::text,
         WHEN id IN (SELECT srrelid FROM pg_subscription_rel) THEN 'logical replica'
         ELSE 'table' END,
     -- pg_relation_filenode ignores the transaction's snapshot.
-    relfilenode <> 0 AND relfilenode IS DISTINCT FROM pg_relation_filenode(id)
+    relfilenode <> 0 AND relfilenode IS DISTINCT FROM pg_relation_filenode(id),
+    false
 FROM objects JOIN pg_class ON pg_class.oid = id JOIN pg_namespace ON pg_namespace.oid = relnamespace
 WHERE class_id = 'pg_class'::regclass AND relkind IN ('r', 'p', 'v', 'm', 'f')
 UNION ALL
 SELECT id, root_id, is_copied, nspname::text, proname::text,
     CASE WHEN prosqlbody IS NOT NULL OR (lanname IN ('c', 'internal') AND provolatile = 'i') THEN 'function'
         ELSE 'opaque function' END,
-    false
+    false,
+    EXISTS (SELECT FROM pg_depend WHERE classid = class_id AND objid = id AND refclassid = 'pg_class'::regclass)
 FROM objects JOIN pg_proc ON pg_proc.oid = id JOIN pg_namespace ON pg_namespace.oid = pronamespace
     JOIN pg_language ON pg_language.oid = prolang
 WHERE class_id = 'pg_proc'::regclass

@@ -16,6 +16,8 @@ DO $bulwark$
 DECLARE
     former regprocedure;
 BEGIN
+    -- The SECURITY DEFINER functions and the tables need one owner, whoever runs this again.
+    PERFORM set_config('role', pg_get_userbyid(relowner), true) FROM pg_class WHERE oid = '{schema}.change_log_state'::regclass;
     FOR former IN SELECT oid FROM pg_proc WHERE pronamespace = '{schema}'::regnamespace
         AND proname ~ '^((record_change|find_loans)_[0-9_]+|read_changes|get_fingerprint)$'
     LOOP
@@ -23,9 +25,11 @@ BEGIN
     END LOOP;
 END $bulwark$;
 
--- A key names a changed row. NULL means that any loan may have changed. Agents take a snapshot after this script.
+-- A key names a changed row. With key_number 0 any loan may have changed, and with -1 a row without a loan_id has.
+-- Agents take a snapshot after this script. By the primary key, a logical replica finds each pruned row without a scan.
 DROP TABLE IF EXISTS {schema}.loan_changes;
-CREATE TABLE {schema}.loan_changes (transaction_id xid8 NOT NULL, table_index int NOT NULL, key_number int, key text);
+CREATE TABLE {schema}.loan_changes (transaction_id xid8, table_index int, key_number int, key text COLLATE "C",
+    PRIMARY KEY (transaction_id, table_index, key_number, key));
 {table_functions}
 -- Call this in each transaction that replaces a table, or adds a child table with INHERITS.
 CREATE OR REPLACE PROCEDURE {schema}.install_triggers() LANGUAGE plpgsql AS $bulwark$
@@ -47,71 +51,100 @@ BEGIN
     END LOOP;
 END $bulwark$;
 CALL {schema}.install_triggers();
-CREATE INDEX loan_changes_by_transaction ON {schema}.loan_changes (transaction_id);
-ALTER TABLE {schema}.loan_changes REPLICA IDENTITY FULL;
 
--- The loans that were changed by the transactions that the snapshot $1 does not see.
+-- The loans that were changed by the transactions that the snapshot $1 does not see. Beside a loan, changed_table is its
+-- UNION branch, if known. Otherwise it is the table whose change needs a snapshot, or -1 for the log, or -2 for a NULL loan_id.
 CREATE OR REPLACE FUNCTION {schema}.list_changed_loans(pg_snapshot) RETURNS TABLE (changed_table int, changed_loan text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
 BEGIN
     RETURN QUERY
     WITH changes AS MATERIALIZED (
-        SELECT table_index, key_number, key FROM {schema}.loan_changes
+        SELECT table_index, key_number, key COLLATE "default" FROM {schema}.loan_changes
         WHERE transaction_id >= pg_snapshot_xmax($1) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
         UNION ALL
-        SELECT table_index, key_number, key FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))
+        SELECT table_index, key_number, key COLLATE "default" FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))
         LIMIT {max_read_change_count})
-    SELECT NULL::int, NULL::text FROM changes HAVING count(*) = {max_read_change_count}
+    SELECT -1, NULL::text FROM changes
+    HAVING count(*) = {max_read_change_count} OR pg_snapshot_xmax($1) > pg_snapshot_xmax(pg_current_snapshot())
     UNION ALL
-    SELECT NULL, NULL FROM {schema}.change_log_state
-    WHERE pruned_before > pg_snapshot_xmin($1) AND pruned_before <= pg_snapshot_xmax(pg_current_snapshot())
+    -- A snapshot that sees the last pruning also sees every transaction whose changes were deleted.
+    SELECT -1, NULL FROM {schema}.change_log_state
+    WHERE NOT pg_visible_in_snapshot(next_horizon, $1) AND pruned_before <= pg_snapshot_xmax(pg_current_snapshot())
+        AND (pruned_before > pg_snapshot_xmax($1) OR EXISTS (
+            SELECT FROM pg_snapshot_xip($1) AS id WHERE id < pruned_before AND pg_visible_in_snapshot(id, pg_current_snapshot())))
     UNION ALL
-    SELECT table_index, key FROM changes WHERE key IS NULL{direct_keys}{joined_changes};
+    SELECT CASE key_number WHEN 0 THEN table_index ELSE -2 END, NULL FROM changes WHERE key_number <= 0{keyed_changes};
 END $bulwark$;
 
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
-CREATE FUNCTION {schema}.read_changes(pg_snapshot) RETURNS TABLE (kind text, subject text, {cell_declarations})
+-- With $2 the relations are read once for each loan, and otherwise once for all. The rows are the same.
+CREATE FUNCTION {schema}.read_changes(pg_snapshot, bool DEFAULT true) RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
     loan_ids text[];
+    branch_loans text[];
     reloaded_table int;
 BEGIN
-    SELECT array_agg(DISTINCT changed_loan COLLATE "C"), max(coalesce(changed_table, -1)) FILTER (WHERE changed_loan IS NULL)
-    INTO loan_ids, reloaded_table FROM {schema}.list_changed_loans($1);
+    SELECT array_agg(DISTINCT changed_loan COLLATE "C") FILTER (WHERE changed_loan IS NOT NULL),
+        array_agg(changed_table || ' ' || changed_loan) FILTER (WHERE changed_table >= 0 AND changed_loan IS NOT NULL),
+        max(changed_table) FILTER (WHERE changed_loan IS NULL)
+    INTO loan_ids, branch_loans, reloaded_table FROM {schema}.list_changed_loans($1);
+    IF reloaded_table = -2 THEN
+        IF NOT ({has_null_loan_id}) THEN reloaded_table := NULL; END IF;
+    END IF;
     IF reloaded_table IS NOT NULL OR cardinality(loan_ids) >= {max_read_change_count} THEN
         kind := 'reload';
         subject := reloaded_table;
         RETURN NEXT;
     ELSIF loan_ids IS NOT NULL THEN
-        RETURN QUERY
-        WITH changed (id) AS (SELECT unnest(loan_ids::{loan_id_type}[]))
-        SELECT 'loan', changed.id::text, current_rows.* FROM changed
-        LEFT JOIN LATERAL (
-            SELECT {cells} FROM {relation} AS source WHERE source.loan_id = changed.id OFFSET 0
-        ) AS current_rows ({cell_names}) ON true{subtotal};
+        IF $2 THEN
+            RETURN QUERY {query_for_each_loan};
+        ELSE
+            RETURN QUERY {query_for_all_loans};
+        END IF;
+        kind := 'branch';
+        FOREACH subject IN ARRAY coalesce(branch_loans, '{}') LOOP RETURN NEXT; END LOOP;
     END IF;
 END $bulwark$;
 
--- Changes with whatever can alter the relations $1, the functions $2, the columns $4 of the tables $3,
--- or the enums and row types $5, without firing a trigger.
+-- The IDs in $2 percent of the table of the UNION branch $1, whose unit the agent checks.
+CREATE OR REPLACE FUNCTION {schema}.sample_branch(int, real) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+#variable_conflict use_column
+BEGIN{branch_samples}
+END $bulwark$;
+
+-- Changes with whatever can alter the relations $1, the functions $2, the columns $4 of the tables $3, or the types and
+-- row types $5, without firing a trigger. A catalog row's xmin also shows a change that was undone.
 -- A crash resets the archiver's statistics, also if the postmaster keeps running.
 CREATE OR REPLACE FUNCTION {schema}.get_fingerprint(oid[], oid[], oid[], int2[], oid[]) RETURNS text
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 BEGIN
     RETURN (SELECT sum(hashtextextended(item, 0)) FROM (
-        SELECT concat_ws(' ', current_database(), pg_is_in_recovery(), extract(epoch FROM pg_postmaster_start_time()),
+        SELECT concat_ws(' ', oid, xmin, pg_is_in_recovery(), extract(epoch FROM pg_postmaster_start_time()),
             extract(epoch FROM (pg_stat_get_archiver()).stats_reset), current_setting('DateStyle'), current_setting('TimeZone'),
             current_setting('IntervalStyle'), current_setting('extra_float_digits'), current_setting('bytea_output'),
-            current_setting('lc_monetary'), current_setting('lc_numeric'), current_setting('lc_time'))
+            current_setting('lc_monetary'), current_setting('lc_numeric'), current_setting('lc_time'), current_setting('timezone_abbreviations'))
+        FROM pg_database WHERE datname = current_database()
+        UNION ALL
+        -- An open connection keeps the defaults of its start.
+        SELECT concat_ws(' ', setdatabase, setrole, setting) FROM pg_db_role_setting, unnest(setconfig) AS setting
+        WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+            AND setrole IN (0, to_regrole(quote_ident(session_user)))
+            AND setting ~* '^(datestyle|timezone|intervalstyle|extra_float_digits|bytea_output|lc_(mon|num|time)|search_path|role=)'
         UNION ALL
         SELECT concat_ws(' ', oid, relnamespace::regnamespace, relname, relfilenode, relowner, relrowsecurity, relforcerowsecurity)
         FROM pg_class WHERE oid = ANY ($1)
         UNION ALL
-        SELECT concat_ws(' ', attnum, attname, atttypid) FROM pg_attribute WHERE attrelid = ANY ($5) AND attnum > 0
+        SELECT concat_ws(' ', attrelid, attnum, xmin) FROM pg_attribute WHERE attrelid = ANY ($5) AND attnum > 0
         UNION ALL
-        SELECT concat_ws(' ', oid, enumlabel) FROM pg_enum WHERE enumtypid = ANY ($5)
+        SELECT concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY ($5)
         UNION ALL
-        SELECT concat_ws(' ', id, number, (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = number))
+        SELECT concat_ws(' ', oid, xmin) FROM pg_cast WHERE castsource = ANY ($5)
+        UNION ALL
+        SELECT concat_ws(' ', id, number, (
+            SELECT concat_ws(' ', xmin, CASE attgenerated WHEN 'v' THEN (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = number) END)
+            FROM pg_attribute WHERE attrelid = id AND attnum = number))
         FROM unnest($3, $4) AS used (id, number)
         UNION ALL
         SELECT concat_ws(' ', inhrelid, xmin) FROM pg_inherits WHERE inhparent = ANY ($1)
@@ -124,15 +157,14 @@ BEGIN
     ) AS items (item));
 END $bulwark$;
 
--- Deletes the changes that were committed before a call that is at least {retention_seconds} seconds old.
--- A horizon in the future comes from a dump of another server.
+-- Deletes the changes of the transactions that began to write before a call that is at least {retention_seconds} seconds old.
+-- next_horizon is the ID of the last call's transaction. One in the future comes from a dump of another server.
 CREATE OR REPLACE FUNCTION {schema}.prune_changes() RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
     WITH advanced AS (
         UPDATE {schema}.change_log_state
-        SET pruned_before = CASE WHEN next_horizon <= horizon THEN next_horizon ELSE '0' END,
-            next_horizon = horizon, next_horizon_at = now()
-        FROM pg_snapshot_xmin(pg_current_snapshot()) AS horizon
+        SET pruned_before = CASE WHEN next_horizon <= pg_current_xact_id() THEN next_horizon ELSE '0' END,
+            next_horizon = pg_current_xact_id(), next_horizon_at = now()
         WHERE next_horizon_at < now() - interval '{retention_seconds} seconds' OR next_horizon > pg_snapshot_xmax(pg_current_snapshot())
         RETURNING pruned_before)
     DELETE FROM {schema}.loan_changes WHERE transaction_id < (TABLE advanced)
@@ -140,9 +172,9 @@ $bulwark$;
 
 INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
-REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.prune_changes FROM PUBLIC;
+REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.sample_branch, {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
-GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
+GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.sample_branch, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;

@@ -188,6 +188,15 @@ impl Server {
         });
     }
 
+    /// Returns the `SET` clause of a time zone whose day ends in 3 seconds.
+    pub fn format_imminent_midnight(&self) -> String {
+        // Only the offset of daylight saving time can have seconds.
+        self.run_sql(
+            "SELECT format('SET TimeZone = ''STD0DST-%s,J1/0:00:01,J365/%s''', shift, shift + '23:59:59')
+             FROM make_interval(secs => 86400 - (extract(epoch FROM now())::bigint + 3) % 86400) AS shift",
+        )
+    }
+
     /// Waits until a backend of the role `bulwark` waits for a lock.
     pub fn wait_for_blocked_agent(&self) {
         self.wait_until_true("SELECT bool_or(usename = 'bulwark' AND wait_event_type = 'Lock') FROM pg_stat_activity");

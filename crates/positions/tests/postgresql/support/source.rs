@@ -53,6 +53,22 @@ pub fn derive_control(rows: &str) -> String {
     replace_view("bulwark_control", "now() AS as_of, 1 AS row_count", rows)
 }
 
+/// Returns the SQL that defines both views.
+pub fn define_views(rows: &str) -> String {
+    define_view(rows) + &derive_control(rows)
+}
+
+/// Returns a server that logs each statement, for [`count_snapshots`].
+pub fn start_logging_server() -> Server {
+    let server = Server::start();
+    server.run_sql("ALTER ROLE bulwark SET log_statement = 'all'");
+    server
+}
+
+pub fn count_snapshots(server: &Server) -> usize {
+    server.read_log().matches("SAVEPOINT catalog").count()
+}
+
 /// Returns the SQL that stores the current totals of `rows` in the table `totals`.
 pub fn store_totals(rows: &str) -> String {
     format!(
@@ -105,6 +121,24 @@ impl Server {
             build_runtime().block_on(self.build_commands(settings)?.build_install_script());
         self.try_sql(&script.map_err(|error| error.to_string())?)
             .map(drop)
+    }
+
+    pub fn check_database(&self, settings: &str) -> Result<String, String> {
+        let (commands, topology) = (self.build_commands(settings)?, build_topology(&["9{9}"]));
+        (build_runtime().block_on(commands.check_database(&topology)))
+            .map_err(|error| error.to_string())
+    }
+
+    /// Runs `statements` while no connection to the database of the loans is open.
+    pub fn run_without_connections(&self, statements: &[&str]) {
+        self.set_agent_access(false);
+        let connection = self.get_owner_connection() + " dbname=template1";
+        let disconnect = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = 'postgres'";
+        for statement in [disconnect].iter().chain(statements) {
+            self.run_program("psql", ["-Xc", statement, &connection])
+                .unwrap();
+        }
+        self.set_agent_access(true);
     }
 
     pub fn open_source(&self, settings: &str) -> Source {

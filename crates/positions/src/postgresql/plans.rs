@@ -1,0 +1,82 @@
+//! The planner's estimates. They select among queries with equal results, and prove nothing about a relation.
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+
+use super::{
+    catalog::{Dependency, ObjectKind, check_collation_versions},
+    connection::Connection,
+    timing::READ_TIMEOUT,
+};
+
+/// Sorts and hash joins cost up to about 30 times as much as one scan of their tables.
+const MAX_LINEAR_COST_RATIO: f64 = 50.0;
+/// The default of `cpu_tuple_cost`, and as much for the row's share of a page.
+const ROW_COST: f64 = 0.02;
+
+/// A node of the output of `EXPLAIN`.
+#[derive(Deserialize)]
+pub struct Plan {
+    #[serde(rename = "Total Cost")]
+    pub total_cost: f64,
+    #[serde(rename = "Plan Rows")]
+    row_count: f64,
+    #[serde(rename = "Relation Name")]
+    relation_name: Option<String>,
+    #[serde(rename = "Plans", default)]
+    children: Vec<Plan>,
+}
+
+#[derive(Deserialize)]
+struct Explanation {
+    #[serde(rename = "Plan")]
+    plan: Plan,
+}
+
+impl Plan {
+    /// Returns the cost of running each scan once. That of a scan with a subquery includes every run of the subquery.
+    fn sum_scan_costs(&self) -> f64 {
+        let own_cost = match (&self.children[..], &self.relation_name) {
+            ([], _) => self.total_cost,
+            (_, Some(_)) => self.row_count * ROW_COST,
+            (_, None) => 0.0,
+        };
+        own_cost + self.children.iter().map(Self::sum_scan_costs).sum::<f64>()
+    }
+}
+
+pub async fn explain_query(connection: &Connection, query: &str) -> Result<Plan> {
+    let row = (connection.query_row(&format!("EXPLAIN (FORMAT JSON) {query}"))).await?;
+    let [explanation]: [Explanation; 1] = serde_json::from_str(row.get(0).unwrap_or_default())
+        .ok()
+        .context("the output of EXPLAIN is invalid or nested too deeply")?;
+    Ok(explanation.plan)
+}
+
+/// Makes the transaction run `query`, which reads `dependencies`, without indexes, since a damaged one returns
+/// fewer rows without an error. Indexes stay on if a table would otherwise be scanned for each row of another.
+pub async fn configure_scans(
+    connection: &Connection,
+    query: &str,
+    dependencies: &[Dependency],
+) -> Result<()> {
+    let enable_indexes = async |is_enabled: bool| {
+        let statements = ["indexscan", "indexonlyscan", "bitmapscan"]
+            .map(|name| format!("SET LOCAL enable_{name} = {is_enabled};"));
+        connection
+            .run_statements(&statements.concat(), READ_TIMEOUT)
+            .await
+    };
+    enable_indexes(false).await?;
+    let plan = explain_query(connection, query).await?;
+    let objects = Vec::from_iter(dependencies.iter().filter(|object| !object.is_copied));
+    // A plan does not show the queries in a function.
+    if plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs()
+        || (objects.iter())
+            .any(|object| object.has_query || object.kind == ObjectKind::OpaqueFunction)
+    {
+        enable_indexes(true).await?;
+        check_collation_versions(connection, &objects).await?;
+    }
+    Ok(())
+}

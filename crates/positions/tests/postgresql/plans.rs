@@ -1,0 +1,74 @@
+//! The server's work for a snapshot is linear in the book, and that for a read at most so, however many loans have changed.
+
+use crate::support::*;
+
+const LOAN_COUNT: u64 = 3000;
+
+fn start_server(rows: &str) -> Server {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "INSERT INTO loans SELECT id, '{CUSTOMER}', 1, 1 FROM generate_series(5, {LOAN_COUNT}) AS id; CREATE INDEX ON loans (('L' || id));
+         CREATE TABLE entries AS SELECT id AS loan, balance AS amount FROM loans; CREATE INDEX ON entries (loan); ANALYZE;
+         CREATE FUNCTION sum_entries(id bigint) RETURNS numeric STABLE RETURN (SELECT sum(amount) FROM entries WHERE loan = id); {}",
+        define_views(rows)
+    ));
+    server.install_change_log(FOLLOW).unwrap();
+    server
+}
+
+/// Returns how many rows of `entries` the server has read. A backend reports that when it ends.
+fn count_read_entries(server: &Server, source: Source) -> u64 {
+    drop(source);
+    server.wait_until_true("SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'bulwark'");
+    let query =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'entries'";
+    server.run_sql(query).parse().unwrap()
+}
+
+#[test]
+fn snapshot_does_not_scan_a_table_for_each_loan() {
+    for balance in [
+        "(SELECT amount FROM entries WHERE loan = id)",
+        "(SELECT amount FROM entries WHERE loan = id ORDER BY amount LIMIT 1)",
+        "sum_entries(id)",
+    ] {
+        let server = start_server(&format!(
+            "(SELECT id, borrower, {balance} AS balance, payment FROM loans) l"
+        ));
+        let source = server.open_source(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        let row_count = count_read_entries(&server, source);
+        assert!(
+            (LOAN_COUNT..20 * LOAN_COUNT).contains(&row_count),
+            "{balance}: {row_count}"
+        );
+    }
+}
+
+#[test]
+fn read_does_not_group_a_table_for_each_loan() {
+    for (loan_id, is_indexed) in [("'L' || id", false), ("id", true)] {
+        let server = start_server(&format!(
+            "(SELECT {loan_id} AS id, borrower, total AS balance, payment FROM loans
+              JOIN (SELECT loan, sum(amount) AS total FROM entries GROUP BY loan) s ON loan = id) l"
+        ));
+        let source = server.open_source(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        server.run_sql(&format!(
+            "INSERT INTO entries SELECT generate_series({LOAN_COUNT} - 99, {LOAN_COUNT}), 1; DELETE FROM loans WHERE id = 1;
+             {NEW_LOAN}; INSERT INTO entries VALUES (4, {NEW_DEBT})"
+        ));
+        source.assert_balance(CUSTOMER, 500 + LOAN_COUNT - 4 + 100);
+        source.assert_balance(DEBTOR, 400);
+        source.assert_balance(APPLICANT, NEW_DEBT);
+        let row_count = count_read_entries(&server, source);
+        assert!(row_count < 30 * LOAN_COUNT, "{loan_id}: {row_count}");
+        assert_eq!(
+            server
+                .check_database(FOLLOW)
+                .unwrap()
+                .contains("waits for a scan"),
+            !is_indexed
+        );
+    }
+}

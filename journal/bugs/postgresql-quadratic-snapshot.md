@@ -1,0 +1,13 @@
+# An indexed subquery made the snapshot quadratic
+
+SOURCE16, found by an independent model tester.
+
+**How it showed.** A view with a correlated subquery over 200,000 loans never loaded, although the server reads it in a second.
+
+**Cause.** Snapshots turned all indexes off, so that a damaged one hides nothing. A subquery then scans its table for each loan.
+
+**Fix.** Indexes stay off unless that plan costs over 50 scans of its tables, or a function has a query that the plan does not show. The collation versions of the indexes are then checked in both modes.
+
+**Test.** `plans::snapshot_does_not_scan_a_table_for_each_loan` counts the rows that the server reads.
+
+**Cost.** A snapshot of such a view does not correct what a damaged index hides.

@@ -1,0 +1,40 @@
+# Following only what is recognized
+
+## The problem
+
+The [mirror](postgresql-mirror.md) refused unknown nodes of a view, but listed the other things that can change a view one by one. Independent model testers found five that it lacked, each a wrong approval:
+a trigger's cached plan, the database's identity, a default argument, a function's `SET` clause and a virtual column.
+
+## The rule
+
+A relation is followed only if each of these is of a known kind. Anything else refuses it, by name.
+
+| What | Known kinds | How a change shows |
+|---|---|---|
+| An object that `pg_depend` names | Relations, functions, operators, types, collations, constraints, schemas, languages, extensions | Its catalog row in the fingerprint, or no DDL changes its meaning |
+| An expression: a view, a body, a default argument, a virtual column | The listed nodes and functions | The row that stores it |
+| A type | An immutable output function, or one that reads only settings and labels. No cast to `json` in SQL. | Its labels, attributes and casts |
+| A table | The `heap` access method | Its triggers and file node |
+| A function's `SET` clause | Formats, the planner's settings, `search_path`, and `TimeZone` without `current_date` | The function's row |
+| An aggregate | Immutable or inspected support functions | Their rows |
+
+Catalog rows count by `xmin` and not by content, so a change that is undone between two reads still shows. `pg_class` is the exception, since a `GRANT` would cost a snapshot, and nothing reads a table by name between two reads.
+
+## What an open connection keeps
+
+| Cached | Decision |
+|---|---|
+| A trigger's column numbers | Columns are read by name. `EXECUTE` would cache nothing, but plans a query for each row that the bank writes. It was not built. |
+| The result of an `IMMUTABLE` call, in a pooled backend's plan | A function that is declared so, but reads a table or the date, is refused. `DISCARD PLANS` in each read would have left an index on it wrong. |
+| The role's defaults at its start | `pg_db_role_setting` is in the fingerprint. |
+
+## Leads
+
+| Lead | Result |
+|---|---|
+| `transaction_timeout`, `idle_in_transaction_session_timeout` | Fixed with [the isolation level](bugs/postgresql-serializable-standby.md). |
+| An open transaction stops the pruning | Fixed. The horizon is the pruning's own transaction ID instead of the oldest open one. A cursor is valid if it sees the last pruning, or if no transaction below the horizon has ended since. `installation::open_transaction_stops_no_pruning_and_its_changes_count` |
+| A refused book stops the pruning | Fixed: pruning is a task of its own. `installation::refused_book_stops_no_pruning` |
+| A cursor ahead of the server, `ALTER COLUMN TYPE` with open sessions | Fixed with [the database's identity](bugs/postgresql-database-created-again.md) and [the trigger](bugs/postgresql-trigger-reads-former-column.md). |
+| A name server that takes over 1.5 s | Fixed with [the second address](bugs/postgresql-second-address.md). |
+| `pg_stat_reset_shared()` causes a reload | It does, once. That time is the only sign of a backend's crash that a role without privileges can read, so it stays, and the manual lists it. |
