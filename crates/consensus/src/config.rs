@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::types::{compute_first_ballot, convert_to_term};
 use crate::{Identity, ReplicaIndex, StartError};
 
 /// The interval after an entry with two commands. It grows with the square root of their number,
@@ -15,6 +16,16 @@ pub struct EpochStart {
     pub copy_term: u64,
     /// The majority that starts the epoch without the other replicas, with bit `i` for replica `i`.
     pub founder_mask: u8,
+}
+
+impl EpochStart {
+    /// Returns the term of the epoch's first entry, which no other entry has.
+    pub fn compute_first_term(self, replica_count: u8) -> u64 {
+        convert_to_term(
+            compute_first_ballot(self.copy_term, replica_count),
+            replica_count,
+        )
+    }
 }
 
 /// Settings of one replica. All replicas of a shard use the same values, except `replica_index`.

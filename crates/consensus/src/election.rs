@@ -141,7 +141,8 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
                     {
                         // A refused candidate raises the terms of its voters, and not this replica's.
                         let next = Vote::new(state.vote.leader_id.term + 1, config.replica_index);
-                        let blocking_ballot = voter_ballot.filter(|ballot| *ballot > next.leader_id);
+                        let floor = build_peer_ballot(config, shared.recovery.lock().campaign_floor);
+                        let blocking_ballot = (voter_ballot.max(Some(floor))).filter(|ballot| *ballot > next.leader_id);
                         raise_ballot(&shared, &raft, blocking_ballot).await?;
                         raft.trigger().elect(false).await?;
                     }
@@ -149,6 +150,12 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
             }
         }
     }
+}
+
+/// Returns a ballot of `term` that this replica can take without being its candidate.
+pub(crate) fn build_peer_ballot(config: &Config, term: u64) -> Ballot {
+    let node_id = config.list_peers().next().unwrap_or_default();
+    Ballot { term, node_id }
 }
 
 /// Returns whether this replica's ballot reaches `ballot`, after a vote that nobody counts.

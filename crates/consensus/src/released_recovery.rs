@@ -1,9 +1,10 @@
 //! Reads the recoveries in logs of 1ae7cd0, so that replaying such a log gives the state that it gave there.
 //!
-//! That release put the time of a recovery into the high bits of the term. Nothing changes those bits now.
+//! That release put the time of a recovery into the high bits of the term. Those bits mean nothing from
+//! [`FIRST_CLOCK_TERM`] on.
 
 use crate::Position;
-use crate::types::{Ballot, Lineage, LogId};
+use crate::types::{Ballot, FIRST_CLOCK_TERM, Lineage, LogId};
 
 const TIME_SHIFT: u32 = 20;
 const LOSSY_BIT: u64 = 1 << (TIME_SHIFT - 1);
@@ -29,6 +30,9 @@ pub(crate) fn find_recovery(
     previous_ballot: Option<Ballot>,
     ballot: Ballot,
 ) -> Option<RecoveryMark> {
+    if previous_ballot.is_some_and(|ballot| ballot.term >= FIRST_CLOCK_TERM) {
+        return None;
+    }
     let previous_seconds = previous_ballot.map_or(0, |ballot| ballot.term >> TIME_SHIFT);
     let describe_if_new = |ballot: Ballot| {
         let seconds = ballot.term >> TIME_SHIFT;
@@ -38,9 +42,12 @@ pub(crate) fn find_recovery(
             time_ms: (BASE_TIME_SECONDS + seconds) * 1000,
         })
     };
-    let mark = describe_if_new(ballot)?;
-    let earlier_marks = lineage.list_ballots().map_while(describe_if_new);
-    let loss = (std::iter::once(mark).chain(earlier_marks)).find(|mark| mark.is_lossy);
+    let mut marks = (std::iter::once(ballot).chain(lineage.list_ballots()))
+        .skip_while(|ballot| ballot.term >= FIRST_CLOCK_TERM)
+        .map_while(describe_if_new)
+        .peekable();
+    let mark = *marks.peek()?;
+    let loss = marks.find(|mark| mark.is_lossy);
     Some(RecoveryMark {
         id: mark.id,
         ..loss.unwrap_or(mark)
@@ -50,6 +57,7 @@ pub(crate) fn find_recovery(
 /// Returns the entries just before and just after each recovery in `lineage`.
 pub(crate) fn list_recoveries(lineage: &Lineage, replica_count: u8) -> Vec<[Position; 2]> {
     (lineage.list_leader_changes())
+        .take_while(|(_, ballot)| ballot.term < FIRST_CLOCK_TERM)
         .filter(|(last, ballot)| ballot.term >> TIME_SHIFT > last.leader_id.term >> TIME_SHIFT)
         .map(|(last, ballot)| [last, LogId::new(ballot, last.index + 1)])
         .map(|log_ids| log_ids.map(|log_id| Position::new(log_id, replica_count)))

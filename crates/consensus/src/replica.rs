@@ -414,7 +414,7 @@ fn start_storage(
         metrics: Default::default(),
         recovery: Mutex::new(RecoveryState {
             is_intact: loaded.is_intact,
-            log_floor: None,
+            ..RecoveryState::default()
         }),
         epochs: Mutex::new(Epochs::new(boot_id)),
         incarnations: Mutex::new(incarnations),

@@ -36,6 +36,9 @@ use crate::{Clock, Config, Fence, Network, NotLeader, ReplicaIndex, Status};
 pub(crate) struct RecoveryState {
     /// This replica votes for no candidate below this log ID.
     pub log_floor: Option<LogId>,
+    /// This replica campaigns only above this term, which follows the ledger time of its recovery. So a shard
+    /// whose disks were all rolled back uses no ballot again, and equal log IDs always name equal entries.
+    pub campaign_floor: u64,
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: bool,
 }

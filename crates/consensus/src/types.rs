@@ -31,6 +31,9 @@ pub(crate) fn convert_to_term(ballot: Ballot, replica_count: u8) -> u64 {
     ballot.term * u64::from(replica_count) + u64::from(ballot.node_id)
 }
 
+/// The terms from this one on follow ledger time. Those of 1ae7cd0's recoveries are lower.
+pub(crate) const FIRST_CLOCK_TERM: u64 = 1 << 48;
+
 /// Returns the ballot of the first entry of an epoch. See [`crate::EpochStart::copy_term`].
 pub(crate) fn compute_first_ballot(copy_term: u64, replica_count: u8) -> Ballot {
     let term = copy_term / u64::from(replica_count) + 1;

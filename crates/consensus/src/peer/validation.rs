@@ -12,7 +12,7 @@ use crate::types::{Ballot, LogId, Snapshot, Types, Vote};
 use crate::{Config, ReplicaIndex};
 
 /// No term or index gets here in a thousand years, and no arithmetic on a smaller one overflows.
-const MAX_COUNTER: u64 = 1 << 48;
+const MAX_COUNTER: u64 = 1 << 50;
 
 fn is_valid_ballot(config: &Config, ballot: Ballot) -> bool {
     ballot.term <= MAX_COUNTER && ballot.node_id < config.replica_count

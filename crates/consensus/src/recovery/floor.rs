@@ -50,7 +50,9 @@ fn apply_founding_rule(config: &Config, own: &Report, peers: &[Report]) -> Optio
     if copy_mask == 0 || !(is_founder || has_voted) {
         return Some(false);
     }
-    (!has_voted && start.founder_mask & !unused_mask == 0).then_some(true)
+    // Founders that have all lost their disks look unused, and any other replica may restore the copy at any time.
+    let has_copy = start.founder_mask & copy_mask != 0;
+    (!has_voted && has_copy && start.founder_mask & !unused_mask == 0).then_some(true)
 }
 
 /// Whether one peer is missing, and the longest reported log has fully excluded it.

@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::floor::{Floor, compute_floor};
 use crate::applier::{Applier, Raft};
-use crate::election::raise_ballot;
+use crate::election::{build_peer_ballot, raise_ballot};
 use crate::log_store::LogStore;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
-use crate::types::{Ballot, Vote};
+use crate::types::{FIRST_CLOCK_TERM, Vote};
 use crate::{Disk, INTACT_MARKER};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -86,12 +86,6 @@ impl Recovery {
         (build_report(shared), peers)
     }
 
-    /// Returns a ballot of `term` that this replica can take without being its candidate.
-    fn build_ballot(&self, term: u64) -> Ballot {
-        let node_id = self.shared.config.list_peers().next().unwrap_or_default();
-        Ballot { term, node_id }
-    }
-
     async fn wait_for_floor(&self) -> Floor {
         let mut warned_at = Instant::now();
         loop {
@@ -147,7 +141,7 @@ impl Recovery {
             let ballot =
                 floor.ballot.map(
                     |ballot| match ballot.node_id == shared.config.replica_index {
-                        true => self.build_ballot(ballot.term + 1),
+                        true => build_peer_ballot(&shared.config, ballot.term + 1),
                         false => ballot,
                     },
                 );
@@ -164,7 +158,8 @@ impl Recovery {
         let retired_ballot = self.shared.members.lock().retired_ballot;
         let ballot = self.shared.log.lock().vote.map(|vote| vote.leader_id);
         if let Some(ballot) = ballot.filter(|_| ballot == retired_ballot) {
-            raise_ballot(&self.shared, raft, Some(self.build_ballot(ballot.term + 1))).await?;
+            let next = build_peer_ballot(&self.shared.config, ballot.term + 1);
+            raise_ballot(&self.shared, raft, Some(next)).await?;
         }
         Ok(())
     }
@@ -182,17 +177,18 @@ impl Recovery {
         let (shared, mut warned_at) = (&self.shared, Instant::now());
         loop {
             self.renew_floor(raft).await?;
-            let has_time = shared.read_ledger_time().is_some();
+            let time_ms = shared.read_ledger_time();
             let log_floor = shared.recovery.lock().log_floor;
             let has_log = build_report(shared).last_log_id >= log_floor;
-            if has_time && has_log {
+            if let Some(time_ms) = time_ms.filter(|_| has_log) {
+                shared.recovery.lock().campaign_floor = FIRST_CLOCK_TERM + time_ms;
                 break;
             }
             sleep(POLL_INTERVAL).await;
             let (own, peers) = self.poll_peers().await;
             if is_warning_due(&mut warned_at) {
                 tracing::warn!(
-                    has_time,
+                    has_time = time_ms.is_some(),
                     has_log,
                     "recovery waits for the log or for agreeing clocks"
                 );

@@ -14,11 +14,11 @@ pub(crate) struct Log {
     pub vote: Option<Vote>,
     /// The ballot on the disk. No vote is granted or counted before it is here.
     pub stored_ballot: Option<Ballot>,
-    /// The newest entry that a leader has called committed during this boot. The log may lack it.
+    /// The newest entry that a leader has called committed, in a request or in a stored entry. The log may lack it.
     pub committed: Option<LogId>,
     /// The newest leader to which this boot has acknowledged an entry, and the newest such entry.
     pub acknowledged: Option<(Ballot, LogId)>,
-    /// The newest entry that Raft has committed. The log or the snapshot has it.
+    /// The newest entry that Raft has committed, or that a stored entry certified at the boot. The log or the snapshot has it.
     pub locally_committed: Option<LogId>,
     /// What the state machine has applied or restored. It covers every purged entry.
     pub applied: AppliedState,
@@ -29,16 +29,29 @@ pub(crate) struct Log {
     pub byte_count: u64,
 }
 
+/// Returns the highest index that one of `entries` certifies.
+pub(super) fn find_commit_index(entries: &VecDeque<Entry>) -> Option<u64> {
+    let indexes = entries.iter().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(batch) => Some(batch.commit_index),
+        _ => None,
+    });
+    indexes.max().filter(|&index| index > 0)
+}
+
 impl Log {
     pub fn new(ballot: Option<Ballot>, covered: Option<LogId>, entries: VecDeque<Entry>) -> Self {
+        let commit_index = find_commit_index(&entries);
+        let certified = (entries.iter().map(|entry| entry.log_id))
+            .find(|log_id| Some(log_id.index) == commit_index);
+        let committed = certified.or(covered);
         Self {
             vote: ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)),
             stored_ballot: ballot,
-            committed: covered,
+            committed,
             acknowledged: None,
             applied: AppliedState::default(),
             lineage: Lineage::default(),
-            locally_committed: covered,
+            locally_committed: committed,
             last_purged: covered,
             byte_count: entries.iter().map(measure_entry).sum(),
             entries,

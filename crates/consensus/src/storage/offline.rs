@@ -8,10 +8,11 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use super::frame::encode_frame;
 use super::incarnation_file::INCARNATION_FILE;
 use super::load::load_storage;
+use super::log::find_commit_index;
 use super::segment::{Record, Segment};
 use crate::exclusion::Exclusion;
 use crate::released_recovery::list_recoveries;
-use crate::types::{Batch, Entry, LogId, compute_first_ballot, convert_to_term};
+use crate::types::{AppliedState, Batch, Entry, LogId, compute_first_ballot, convert_to_term};
 use crate::{Disk, Identity, Position, StoredIdentity};
 
 /// What a replica would start from.
@@ -28,6 +29,8 @@ pub struct StoredLog {
     pub commit_index: u64,
     /// The ledger time of the last entry that is known to be committed.
     pub committed_time_ms: u64,
+    /// For each change of leader after the snapshot, the times of the last batch before it and the first after it.
+    pub term_gaps_ms: Vec<(u64, u64)>,
     /// The entries just before and just after each recovery under 1ae7cd0.
     pub released_recoveries: Vec<[Position; 2]>,
 }
@@ -36,27 +39,37 @@ pub struct StoredLog {
 pub async fn read_stored_log(disk: &dyn Disk, replica_count: u8) -> io::Result<StoredLog> {
     let loaded = load_storage(disk).await?;
     let batches = (loaded.entries.iter()).filter_map(|entry| match &entry.payload {
-        EntryPayload::Normal(batch) => Some((entry.log_id.index, batch)),
+        EntryPayload::Normal(batch) => Some((entry.log_id, batch)),
         _ => None,
     });
-    let commit_index = batches.clone().map(|(_, batch)| batch.commit_index).max();
+    let commit_index = find_commit_index(&loaded.entries);
     let mut lineage = (loaded.snapshot.as_ref())
         .map(|snapshot| snapshot.lineage.clone())
         .unwrap_or_default();
     for entry in &loaded.entries {
         lineage.record_entry(entry.log_id);
     }
+    let applied = (loaded.snapshot.as_ref()).map(|snapshot| snapshot.applied);
+    let AppliedState {
+        mut time_ms,
+        mut batch_ballot,
+        ..
+    } = applied.unwrap_or_default();
     let mut log = StoredLog {
+        term_gaps_ms: Vec::new(),
         released_recoveries: list_recoveries(&lineage, replica_count),
         is_intact: loaded.is_intact,
         last_position: (loaded.get_last_log_id()).map(|id| Position::new(id, replica_count)),
         commit_index: commit_index.unwrap_or(0),
-        committed_time_ms: (loaded.snapshot.as_ref())
-            .map_or(0, |snapshot| snapshot.applied.time_ms),
+        committed_time_ms: time_ms,
         snapshot: loaded.snapshot.map(|snapshot| snapshot.application_state),
         commands: Vec::new(),
     };
-    for (index, batch) in batches {
+    for (LogId { leader_id, index }, batch) in batches {
+        if (batch_ballot.replace(leader_id)).is_some_and(|ballot| ballot != leader_id) {
+            log.term_gaps_ms.push((time_ms, batch.time_ms.max(time_ms)));
+        }
+        time_ms = time_ms.max(batch.time_ms);
         if Some(index) <= commit_index {
             log.committed_time_ms = log.committed_time_ms.max(batch.time_ms);
         }

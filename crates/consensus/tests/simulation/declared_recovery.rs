@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bulwark_consensus::{Fence, Position, ReplicaIndex, Role};
+use bulwark_consensus::{Fence, Position, ReplicaIndex, Role, read_stored_log};
 use bulwark_simulation_runtime::{Files, sleep_ms};
 
 use crate::histories::get_fence;
@@ -11,7 +11,7 @@ use crate::network::Action::{Deliver, Drop};
 use crate::network::Kind::{Probe, Replication, Response};
 use crate::random_faults::{Summary, check_seeds, read_seed_range_or, summarize_run};
 use crate::recovery_traces::run_trace;
-use crate::world::{ALL, World, simulate};
+use crate::world::{ALL, REPLICA_COUNT, World, simulate};
 
 /// Restarts the leader `election_count` times, and writes under each successor.
 async fn change_leaders(world: &Arc<World>, election_count: u64) {
@@ -227,6 +227,75 @@ fn a_loss_by_three_rolled_back_disks_shows_to_a_witness_and_a_survivor() {
             world.copy_files(d)["snapshot.v1"],
             survivor_files["snapshot.v1"]
         );
+    });
+}
+
+/// The survivor restarts without a snapshot. With some seeds, the rolled-back shard elects the same leader again.
+#[test]
+fn a_restarted_survivor_of_a_rollback_keeps_its_log() {
+    let mut repeated_leader_count = 0;
+    for seed in 0..12 {
+        repeated_leader_count += simulate(seed, |world| async move {
+            world.converge_shard().await;
+            ALL.into_iter().for_each(|index| world.crash_replica(index));
+            let backup = world.copy_files(0);
+            let (leader, _) = world.converge_shard().await;
+            let survivor = if leader == 4 { 3 } else { 4 };
+            for _ in 0..3 {
+                world.write_until_acknowledged().await;
+                sleep_ms(100).await;
+            }
+            ALL.into_iter().for_each(|index| world.crash_replica(index));
+            let read_log = async || {
+                let log = read_stored_log(world.get_disk(survivor), REPLICA_COUNT).await;
+                log.map(|log| (log.last_position, log.commands)).unwrap()
+            };
+            let (files, expected_log) = (world.copy_files(survivor), read_log().await);
+
+            world.conditions.lock().is_data_loss_accepted = true;
+            for index in ALL {
+                let is_survivor = index == survivor;
+                world.restart_with_files(
+                    index,
+                    if is_survivor {
+                        Files::new()
+                    } else {
+                        backup.clone()
+                    },
+                );
+            }
+            for _ in 0..10 {
+                world.write_until_acknowledged().await;
+                sleep_ms(100).await;
+            }
+            let is_repeated = world.find_leader() == Some(leader);
+            world.restart_with_files(survivor, files);
+            sleep_ms(5000).await;
+            assert_eq!(
+                read_log().await,
+                expected_log,
+                "VIOLATION: the survivor's log has changed; same leader: {is_repeated}"
+            );
+            assert_eq!(get_fence(&world, survivor), Some(Fence::Diverged));
+            u32::from(is_repeated)
+        });
+    }
+    assert!((1..12).contains(&repeated_leader_count));
+}
+
+#[test]
+fn a_copy_at_another_replica_starts_no_epoch_for_founders_without_disks() {
+    run_trace(|world, l, [a, b, c, d]| async move {
+        ALL.into_iter().for_each(|index| world.crash_replica(index));
+        world.checker.lock().permit_loss(0);
+        let files = world.declare_epoch([a, b, c], world.copy_files(l)).await;
+        for index in [a, b, c, d] {
+            world.join_epoch(index, Files::new());
+        }
+        world.join_epoch(l, files.clone());
+        sleep_ms(5000).await;
+        assert_eq!(world.get_term(a), 0, "VIOLATION: A has a floor");
+        world.join_epoch(a, files);
     });
 }
 
