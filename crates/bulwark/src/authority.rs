@@ -22,7 +22,9 @@ use bulwark_types::{
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
 
-use self::preconditions::{StatusArguments, check_bank, check_import, check_policy, check_shards};
+use self::preconditions::{
+    StatusArguments, check_bank, check_import, check_no_import, check_policy, check_shards,
+};
 use crate::{
     adopt::{ShardCopy, adopt_cluster},
     runtime::describe_topology,
@@ -134,6 +136,9 @@ pub enum AuthorityCommand {
         shard: u16,
         #[command(flatten)]
         status: StatusArguments,
+        /// With --force: data/jwks.json of an agent that ran until the shard stopped. It can be repeated. The default is the agents beside --directory.
+        #[arg(long = "key-set", value_name = "FILE", requires = "force")]
+        key_sets: Vec<PathBuf>,
     },
     /// Put a version of a policy in force. Run it once every process has the file.
     ActivatePolicy {
@@ -157,6 +162,12 @@ pub enum AuthorityCommand {
         /// data/jwks.json of an agent that ran until the outage. It can be repeated. The default is the agents beside --directory.
         #[arg(long = "key-set", value_name = "FILE")]
         key_sets: Vec<PathBuf>,
+        /// For a retired shard: a response to GET /v1/cluster from after the consents, which must show that the heir lacks a complete import.
+        #[arg(long, value_name = "STATUS.json")]
+        status: Option<PathBuf>,
+        /// Skip that check. The heir discards its import, with every job that the backup lacks.
+        #[arg(long, conflicts_with = "status")]
+        force: bool,
     },
     /// Publish a plan's [settings].
     Configure {
@@ -319,7 +330,18 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
             status,
             ..
         } => retire_shard(&authority, &status, ShardId(shard), heir.map(ShardId))?,
-        RemoveShard { shard, status, .. } => remove_shard(&authority, &status, ShardId(shard))?,
+        RemoveShard {
+            location,
+            shard,
+            status,
+            key_sets,
+        } => remove_shard(
+            &authority,
+            &location.directory,
+            &status,
+            ShardId(shard),
+            key_sets,
+        )?,
         ActivatePolicy { status, policy, .. } => {
             activate_policy(&authority, &status, &Policy::load(&policy)?)?
         }
@@ -328,7 +350,13 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
             shard,
             consents,
             key_sets,
+            status,
+            force,
         } => {
+            if !force {
+                let record = authority.bundle.read_record()?;
+                check_no_import(status.as_deref(), &record, ShardId(shard))?;
+            }
             let key_sets =
                 load_key_sets(&authority, &location.directory, ShardId(shard), key_sets)?;
             recover_shard(&authority, ShardId(shard), &consents, &key_sets)?
@@ -380,7 +408,7 @@ fn load_key_sets(
             || topology
                 .list_shard_groups(shard)
                 .all(|(group, _)| record.group_keys.contains_key(&group)),
-        "the copy may lack a key under which receipts were issued; pass --key-set with data/{KEY_SET_FILE} of an agent that ran until the outage"
+        "the record lacks a key under which shard {shard} may have issued receipts; pass --key-set with data/{KEY_SET_FILE} of an agent that ran until the outage"
     );
     Ok(paths
         .iter()
@@ -492,13 +520,19 @@ fn retire_shard(
 
 fn remove_shard(
     authority: &Authority,
+    directory: &Path,
     status: &StatusArguments,
     shard: ShardId,
+    key_set_paths: Vec<PathBuf>,
 ) -> anyhow::Result<()> {
     let record = authority.bundle.read_record()?;
     let heir = find_heir(&record, shard)?;
     status.check_status(|status| check_import(status, &record, shard, heir))?;
-    authority.remove_shard(shard)?;
+    let key_sets = match status.force {
+        true => load_key_sets(authority, directory, shard, key_set_paths)?,
+        false => Vec::new(),
+    };
+    authority.remove_shard(shard, !status.force, &key_sets)?;
     println!("stop the processes of shard {shard} once every agent has this revision");
     Ok(())
 }

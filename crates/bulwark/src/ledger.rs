@@ -1,6 +1,7 @@
 //! `bulwark ledger`: an operator's commands on one replica or archive. `docs/operators/recovery.md` shows their output.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
@@ -10,7 +11,7 @@ use bulwark_ledger::ShardEpochs;
 use bulwark_transport::certificates::decode_private_keys;
 use bulwark_types::{
     config::{NodeConfig, TLS_KEY_FILE},
-    ids::{NodeId, ReplicaId},
+    ids::{NodeId, ReplicaId, ShardId},
     record::{ShardCopy, SignedRecord},
     time::Timestamp,
     topology::Topology,
@@ -61,6 +62,9 @@ pub enum LedgerCommand {
         /// Confirms that everything after the backup is lost.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Confirms the loss of all jobs of this removed shard, whose import the backup lacks. It can be repeated.
+        #[arg(long = "abandon-shard", value_name = "SHARD")]
+        abandoned_shards: Vec<u16>,
     },
     /// Give a stopped replica the backup that the installed declaration of a recovery names.
     Restore {
@@ -136,6 +140,17 @@ impl Replica {
         }
     }
 
+    /// A missing directory is more often the wrong one than a lost one, so no command creates it or reads it as empty.
+    fn find_data_directory(&self) -> Result<&Path> {
+        let directory = &self.config.data_directory;
+        ensure!(
+            directory.is_dir(),
+            "the data directory {} does not exist; if the replica runs with --data-directory, pass it here too, and if its disk is lost, create it",
+            directory.display()
+        );
+        Ok(directory)
+    }
+
     fn print_usability(&self, copy: &ShardCopy) {
         match self.record.check_copy(self.id.shard, copy) {
             Ok(()) => println!("usable for a recovery: yes"),
@@ -144,7 +159,7 @@ impl Replica {
     }
 
     fn inspect_data(&self) -> Result<()> {
-        let directory = &self.config.data_directory;
+        let directory = self.find_data_directory()?;
         let inspection = bulwark_ledger::inspect_replica(self.get_epochs(), directory)
             .with_context(|| format!("cannot inspect {}", directory.display()))?;
         let Some(inspection) = inspection else {
@@ -191,14 +206,13 @@ impl Replica {
         Ok(())
     }
 
-    fn write_consent(&self, backup: &Path, output: &Path) -> Result<()> {
-        let (epochs, directory) = (self.get_epochs(), &self.config.data_directory);
-        // With another directory than its own, the replica could stay in its epoch.
-        ensure!(
-            directory.is_dir(),
-            "the data directory {} does not exist; if the replica runs with --data-directory, pass it here too, and if its disk is lost, create it",
-            directory.display()
-        );
+    fn write_consent(
+        &self,
+        backup: &Path,
+        output: &Path,
+        abandoned_shards: BTreeSet<ShardId>,
+    ) -> Result<()> {
+        let (epochs, directory) = (self.get_epochs(), self.find_data_directory()?);
         let key_file = self.config.identity_directory.join(TLS_KEY_FILE);
         let key_pem = std::fs::read(&key_file)
             .with_context(|| format!("cannot read {}", key_file.display()))?;
@@ -213,6 +227,7 @@ impl Replica {
             directory,
             self.id.replica,
             backup,
+            abandoned_shards,
             &tls_keys,
         )
         .with_context(|| format!("cannot consent for {}", directory.display()))?;
@@ -231,7 +246,12 @@ impl Replica {
 
     fn restore_backup(&self, backup: &Path) -> Result<()> {
         let epochs = self.get_epochs();
-        let copy = bulwark_ledger::restore_backup(epochs, &self.config.data_directory, backup)?;
+        let copy = bulwark_ledger::restore_backup(
+            epochs,
+            self.find_data_directory()?,
+            self.id.replica,
+            backup,
+        )?;
         println!(
             "restored shard {} for epoch {}, with every job decided before {}",
             copy.shard,
@@ -266,13 +286,18 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
             backup,
             output,
             accept_data_loss,
+            abandoned_shards,
         } => {
             let replica = Replica::load(load_config(&node)?)?;
             ensure!(
                 accept_data_loss,
                 "{RECOVERY_RISK}\nTo proceed, add --accept-data-loss."
             );
-            replica.write_consent(&backup, &output)
+            replica.write_consent(
+                &backup,
+                &output,
+                abandoned_shards.into_iter().map(ShardId).collect(),
+            )
         }
         LedgerCommand::Restore { node, backup, .. } => {
             Replica::load(load_config(&node)?)?.restore_backup(&backup)

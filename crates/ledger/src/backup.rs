@@ -2,7 +2,7 @@
 //! the procedure and states what a restore loses.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     ops::Deref,
@@ -22,8 +22,9 @@ use walkdir::WalkDir;
 
 use crate::{
     data_directory::{
-        RELEASED_RESTORE_MARKER, block_on, create_directory, enter_epoch, lock_data_directory,
-        lock_stopped_replica, restore_ownership,
+        RELEASED_RESTORE_MARKER, block_on, create_directory, enter_epoch, has_consent_marker,
+        lock_data_directory, lock_stopped_replica, remove_consent_marker, restore_ownership,
+        write_consent_marker,
     },
     epoch::ShardEpochs,
     live_copy::copy_live_directories,
@@ -262,32 +263,42 @@ pub fn consent_to_recovery(
     data_directory: &Path,
     replica: u8,
     backup_directory: &Path,
+    abandoned_shards: BTreeSet<ShardId>,
     tls_keys: &[impl AsRef<[u8]>],
 ) -> Result<Consent> {
     let _lock = lock_stopped_replica(data_directory)?;
     let (_, copy) = stage_backup(epochs, data_directory, backup_directory)?;
+    block_on(epochs.check_imports(
+        &FileDisk::open_unlocked(backup_directory)?,
+        &abandoned_shards,
+    ))?;
     let disk = FileDisk::open(data_directory)?;
-    let consent = block_on(epochs.leave_epoch(&disk, replica, copy, tls_keys));
+    let consent = block_on(epochs.leave_epoch(&disk, replica, &copy, abandoned_shards, tls_keys));
     restore_ownership(data_directory, STORAGE_DIRECTORY)?;
-    consent
+    let consent = consent?;
+    write_consent_marker(data_directory, consent.epoch)?;
+    Ok(consent)
 }
 
-/// Gives the stopped replica in `data_directory` the copy from which the present epoch starts.
+/// Gives the stopped `replica` in `data_directory` the copy from which the present epoch starts.
 pub fn restore_backup(
     epochs: ShardEpochs,
     data_directory: &Path,
+    replica: u8,
     backup_directory: &Path,
 ) -> Result<ShardCopy> {
     let (name, shard, epoch) = (backup_directory.display(), epochs.shard, epochs.get_epoch());
     let copy = inspect_backup(epochs, backup_directory)?;
     epochs.record.check_copy(shard, &copy)?;
-    ensure!(
-        (epochs.record.find_recovery(shard, epoch))
-            .is_some_and(|recovery| *recovery.get_copy() == copy),
-        "revision {} of the cluster record declares no recovery of shard {shard} from {name}; three operators must run \
-         `bulwark ledger consent`, and the authority `bulwark authority recover-shard`; then install its bundle",
-        epochs.record.revision
-    );
+    let recovery = (epochs.record.find_recovery(shard, epoch))
+        .filter(|recovery| recovery.get_copy().digest == copy.digest)
+        .with_context(|| {
+            format!(
+                "revision {} of the cluster record declares no recovery of shard {shard} from {name}; three operators must run \
+                 `bulwark ledger consent`, and the authority `bulwark authority recover-shard`; then install its bundle",
+                epochs.record.revision
+            )
+        })?;
     epochs.record.verify_recovery(shard, epochs.topology)?;
     let _lock = lock_stopped_replica(data_directory)?;
     if has_storage(data_directory) {
@@ -299,6 +310,12 @@ pub fn restore_backup(
         !has_storage(data_directory)
             || read_log(data_directory).is_ok_and(|log| log.last_position.is_none()),
         "{} already has a log of epoch {epoch}, or an unreadable one; start the replica",
+        data_directory.display()
+    );
+    ensure!(
+        !recovery.list_founders().contains(&replica) || has_consent_marker(data_directory, epoch)?,
+        "{} has no unused consent to epoch {epoch}, so a restore could start that epoch a second time; start the replica \
+         with an empty data directory, and declare another recovery if the shard does not serve",
         data_directory.display()
     );
     let (staging_directory, staged_copy) = stage_backup(epochs, data_directory, backup_directory)?;
@@ -316,5 +333,6 @@ pub fn restore_backup(
         fs::rename(staging_directory.join(name), data_directory.join(name))?;
         sync_path(data_directory)?;
     }
+    remove_consent_marker(data_directory, epoch)?;
     Ok(copy)
 }

@@ -5,8 +5,9 @@
 
 use std::{
     fs::{self, DirBuilder, File},
+    io,
     os::unix::fs::{DirBuilderExt, MetadataExt, chown},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -74,6 +75,29 @@ pub(crate) fn restore_ownership(data_directory: &Path, name: &str) -> Result<()>
                 data_directory.display()
             )
         })?;
+    }
+    Ok(())
+}
+
+/// A founder restores only while it has this empty file: from its consent until it has a log of `epoch`.
+/// So founders that have lost their disks since cannot start that epoch again.
+fn build_consent_marker_path(data_directory: &Path, epoch: u32) -> PathBuf {
+    data_directory.join(format!("consent-{epoch}.v1"))
+}
+
+pub(crate) fn write_consent_marker(data_directory: &Path, epoch: u32) -> io::Result<()> {
+    File::create(build_consent_marker_path(data_directory, epoch))?.sync_all()?;
+    sync_directory(data_directory)
+}
+
+pub(crate) fn has_consent_marker(data_directory: &Path, epoch: u32) -> io::Result<bool> {
+    build_consent_marker_path(data_directory, epoch).try_exists()
+}
+
+pub(crate) fn remove_consent_marker(data_directory: &Path, epoch: u32) -> io::Result<()> {
+    if has_consent_marker(data_directory, epoch)? {
+        fs::remove_file(build_consent_marker_path(data_directory, epoch))?;
+        sync_directory(data_directory)?;
     }
     Ok(())
 }

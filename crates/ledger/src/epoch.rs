@@ -3,7 +3,11 @@
 //! Invariant: a disk is used only in the cluster, shard and epoch that it names, and a consent exists
 //! only after its replica has durably left its epoch.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use bulwark_consensus::{
     Config, Disk, EpochStart, Identity, Position, StoredIdentity, StoredLog, read_stored_log,
@@ -11,12 +15,17 @@ use bulwark_consensus::{
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{Digest, GroupId, PublicKey, ShardId},
-    record::{ClusterRecord, Consent, LogPosition, RecoveryError, ShardCopy},
+    record::{
+        ClusterRecord, Consent, ConsentDetails, LogPosition, Recovery, RecoveryError, ShardCopy,
+    },
     time::Timestamp,
     topology::Topology,
 };
 
 use crate::{FormatError, command::Command, state::LedgerState};
+
+/// Bounds the size of a declaration. A rollback takes the restart of a majority, so its gap is among the longest.
+const MAX_TERM_GAP_COUNT: usize = 64;
 
 /// Why a disk cannot be used for a step.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +42,12 @@ pub enum EpochError {
          or move its data directory away to give up the later entries"
     )]
     LongerLog(LogPosition, LogPosition),
+    /// The copy predates the import of this removed shard.
+    #[error(
+        "the copy lacks the import of the removed shard {0}, so all jobs of that shard would be lost, whatever their time; \
+         use a later backup, or give them up with --abandon-shard {0}"
+    )]
+    MissingImport(ShardId),
     /// The record has a later epoch than the disk.
     #[error("epoch {0} has already been declared; restore its copy, or start the replica")]
     AlreadyDeclared(u32),
@@ -70,13 +85,31 @@ pub(crate) fn decode_snapshot(log: &StoredLog) -> Result<LedgerState, FormatErro
     (log.snapshot.as_deref()).map_or_else(|| Ok(LedgerState::default()), LedgerState::decode)
 }
 
+fn decode_commands(log: &StoredLog) -> Result<Vec<Command>, FormatError> {
+    (log.commands.iter().map(|bytes| Command::decode(bytes))).collect()
+}
+
+/// Returns the [`ShardCopy::term_gaps`] of `log`, whose snapshot is `state`. A reported rollback's starts at `complete_before`.
+fn select_term_gaps(
+    state: &LedgerState,
+    log: &StoredLog,
+    complete_before: Timestamp,
+) -> Vec<(Timestamp, Timestamp)> {
+    let later_gaps =
+        (log.term_gaps_ms.iter()).map(|&(start, end)| (Timestamp(start), Timestamp(end)));
+    let mut gaps =
+        Vec::from_iter((state.term_gaps.iter().map(|gap| (gap.start, gap.end))).chain(later_gaps));
+    gaps.sort_by_key(|&(start, end)| Reverse((start == complete_before, end.get_ms_since(start))));
+    gaps.truncate(MAX_TERM_GAP_COUNT);
+    gaps
+}
+
 /// Returns the ledger time before which `log`, whose snapshot is `state`, has every decision of its shard.
 pub(crate) fn compute_complete_before(
     state: &LedgerState,
     log: &StoredLog,
 ) -> Result<Timestamp, FormatError> {
-    let commands = log.commands.iter().map(|bytes| Command::decode(bytes));
-    let rollback_time = state.find_rollback_time(&commands.collect::<Result<Vec<_>, _>>()?);
+    let rollback_time = state.find_rollback_time(&decode_commands(log)?);
     let end =
         (state.find_withdrawal_time(log.commit_index)).unwrap_or(Timestamp(log.committed_time_ms));
     Ok(rollback_time.map_or(end, |time| time.min(end)))
@@ -133,17 +166,21 @@ impl ShardEpochs<'_> {
         }
     }
 
+    fn find_epoch_start(self, epoch: u32) -> Option<EpochStart> {
+        let recovery = self.record.find_recovery(self.shard, epoch)?;
+        Some(EpochStart {
+            copy_term: recovery.get_copy().position.term,
+            founder_mask: (0..REPLICA_COUNT as u8)
+                .filter(|index| recovery.list_founders().contains(index))
+                .fold(0, |mask, index| mask | 1 << index),
+        })
+    }
+
     /// Returns `config` for a replica that runs in `epoch`.
     pub fn configure_epoch(self, config: Config, epoch: u32) -> Config {
-        let recovery = self.record.find_recovery(self.shard, epoch);
         Config {
             identity: self.build_identity(epoch),
-            epoch_start: recovery.map(|recovery| EpochStart {
-                copy_term: recovery.get_copy().position.term,
-                founder_mask: (0..REPLICA_COUNT as u8)
-                    .filter(|index| recovery.list_founders().contains(index))
-                    .fold(0, |mask, index| mask | 1 << index),
-            }),
+            epoch_start: self.find_epoch_start(epoch),
             ..config
         }
     }
@@ -151,7 +188,7 @@ impl ShardEpochs<'_> {
     /// Returns whether a replica in `epoch` must give it up: a later one is declared, with valid consents.
     pub fn has_ended(self, epoch: u32) -> bool {
         let verify = || self.record.verify_recovery(self.shard, self.topology);
-        let log_error = |error: &RecoveryError| tracing::error!(%error, epoch, "ignoring a declared recovery until three replicas have its epoch");
+        let log_error = |error: &RecoveryError| tracing::error!(%error, epoch, "cannot verify a declared recovery; keeping the files and serving nothing until three replicas have its epoch");
         epoch < self.get_epoch() && verify().inspect_err(log_error).is_ok()
     }
 
@@ -210,14 +247,55 @@ impl ShardEpochs<'_> {
         let stored = self.read_identity(disk).await?;
         let identity = stored.map_or(self.build_identity(0), |stored| stored.identity);
         let log = read_log(disk).await?;
+        let state = decode_snapshot(&log)?;
+        let complete_before = compute_complete_before(&state, &log)?;
         Ok(ShardCopy {
             cluster_id: self.record.cluster_id,
             shard: self.shard,
             recovery_id: identity.recovery_id,
             position: build_position(identity.epoch, log.last_position.unwrap_or_default()),
-            complete_before: compute_complete_before(&decode_snapshot(&log)?, &log)?,
+            complete_before,
             digest,
+            term_gaps: select_term_gaps(&state, &log, complete_before),
         })
+    }
+
+    /// Fails if the copy on `disk` lacks the import of a removed shard that is not among `abandoned_shards`.
+    pub async fn check_imports(
+        self,
+        disk: &dyn Disk,
+        abandoned_shards: &BTreeSet<ShardId>,
+    ) -> Result<(), EpochError> {
+        let log = read_log(disk).await?;
+        let imported = decode_snapshot(&log)?.replay_imports(decode_commands(&log)?, self.record);
+        (self.record.list_held_shards(self.shard))
+            .find(|origin| !imported.contains(origin) && !abandoned_shards.contains(origin))
+            .map_or(Ok(()), |origin| Err(EpochError::MissingImport(origin)))
+    }
+
+    /// Fails if the log on `disk` has entries after `copy`. Returns [`ConsentDetails::has_intact_log`].
+    async fn compare_own_log(self, disk: &dyn Disk, copy: &ShardCopy) -> Result<bool, EpochError> {
+        let log = ignore_damage(read_log(disk).await)?.filter(|log| log.is_intact);
+        let (epoch, Some(last)) = (self.get_epoch(), log.and_then(|log| log.last_position)) else {
+            return Ok(false);
+        };
+        let first_term = (self.find_epoch_start(epoch))
+            .map(|start| start.compute_first_term(REPLICA_COUNT as u8));
+        // A log that has only been restored is as long and as complete as the copy of its epoch.
+        let (own_end, is_intact) = match self.record.find_recovery(self.shard, epoch) {
+            Some(recovery) if first_term == Some(last.term) => {
+                let source = recovery.get_copy();
+                (
+                    source.position,
+                    recovery.keeps_live_jobs() && source.digest == copy.digest,
+                )
+            }
+            _ => (build_position(epoch, last), true),
+        };
+        match own_end > copy.position {
+            true => Err(EpochError::LongerLog(own_end, copy.position)),
+            false => Ok(is_intact),
+        }
     }
 
     /// Makes `replica` leave the present epoch, and returns its consent to start the next from `copy`.
@@ -226,7 +304,8 @@ impl ShardEpochs<'_> {
         self,
         disk: &dyn Disk,
         replica: u8,
-        copy: ShardCopy,
+        copy: &ShardCopy,
+        abandoned_shards: BTreeSet<ShardId>,
         tls_keys: &[impl AsRef<[u8]>],
     ) -> Result<Consent, EpochError> {
         let epoch = self.get_epoch();
@@ -237,15 +316,23 @@ impl ShardEpochs<'_> {
         } else if own_epoch > epoch {
             return Err(RecoveryError::UnknownEpoch(own_epoch).into());
         }
-        self.record.check_copy(self.shard, &copy)?;
-        let log = ignore_damage(read_log(disk).await)?.filter(|log| log.is_intact);
-        let own_end = (log.and_then(|log| log.last_position)).map(|end| build_position(epoch, end));
-        if let Some(own_end) = own_end.filter(|&own_end| own_end > copy.position) {
-            return Err(EpochError::LongerLog(own_end, copy.position));
-        }
+        self.record.check_copy(self.shard, copy)?;
+        let details = ConsentDetails {
+            has_intact_log: self.compare_own_log(disk, copy).await? && stored.is_some(),
+            abandoned_shards,
+        };
         // A replica has two keys during a rotation.
         let consent = (tls_keys.iter())
-            .filter_map(|key| Consent::sign(replica, epoch + 1, copy, key.as_ref()).ok())
+            .filter_map(|key| {
+                Consent::sign(
+                    replica,
+                    epoch + 1,
+                    copy.clone(),
+                    details.clone(),
+                    key.as_ref(),
+                )
+                .ok()
+            })
             .find(|consent| consent.verify_signature(self.topology).is_ok())
             .ok_or(EpochError::UnlistedKey)?;
         let (identity, has_left) = (self.build_identity(epoch), true);
@@ -259,6 +346,8 @@ impl ShardEpochs<'_> {
         let identity = self.build_identity(self.get_epoch());
         let command = Command::StartEpoch {
             recovery_id: identity.recovery_id,
+            keeps_live_jobs: (self.record.find_recovery(self.shard, identity.epoch))
+                .is_some_and(Recovery::keeps_live_jobs),
         };
         let last_kept_index = find_last_kept_index(&read_log(disk).await?)?;
         bulwark_consensus::start_epoch(

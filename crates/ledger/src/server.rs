@@ -25,7 +25,7 @@ use tokio::{
 
 use crate::{
     ClusterView, Ledger, LedgerOptions, ShardEpochs,
-    data_directory::{enter_epoch, lock_data_directory, remove_input_store},
+    data_directory::{enter_epoch, lock_data_directory, remove_consent_marker, remove_input_store},
     epoch_end::wait_for_epoch_end,
     shard_network::ShardNetwork,
     store::DiskStore,
@@ -118,6 +118,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
             error = epoch_end => Err(error),
+            Err(error) = consume_consent(&ledger, &context.config.data_directory, identity.epoch) => Err(error),
             never = report_connections_forever(&ledger, &context.network, &context.topology) => match never {},
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
@@ -183,6 +184,16 @@ async fn start_ledger(
     Ok((Ledger::start(options).await?, identity))
 }
 
+/// A founder can copy the state from the others instead of restoring it.
+async fn consume_consent(ledger: &Ledger, data_directory: &Path, epoch: u32) -> Result<()> {
+    let mut status = ledger.watch_status();
+    while !ledger.is_voter() {
+        status.changed().await?;
+    }
+    let directory = data_directory.to_owned();
+    Ok(tokio::task::spawn_blocking(move || remove_consent_marker(&directory, epoch)).await??)
+}
+
 async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible {
     let mut receiver = ledger.watch_status();
     loop {
@@ -208,6 +219,7 @@ async fn check_policies_forever(ledger: &Ledger, readiness: &Readiness) -> Infal
             .describe_missing_policy()
             .filter(|_| ledger.is_voter());
         readiness.set_fault("policies", cause);
+        readiness.set_fault("epoch", ledger.describe_ended_epoch());
         readiness.set_fault("adoption", ledger.describe_record_fault());
         tokio::time::sleep(POLICY_CHECK_INTERVAL).await;
     }

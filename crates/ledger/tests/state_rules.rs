@@ -763,9 +763,19 @@ impl Scenario {
 
     /// Applies the entry that a restore appends, to a decoded snapshot. Returns its terminal entries.
     fn start_epoch(&mut self) -> Vec<TerminalEntry> {
+        self.apply_epoch_start(false)
+    }
+
+    fn apply_epoch_start(&mut self, keeps_live_jobs: bool) -> Vec<TerminalEntry> {
         self.0.state = LedgerState::decode(&self.0.state.encode()).expect("a snapshot decodes");
         (self.0.commit_lag, self.0.is_new_term) = (u64::MAX, true);
-        (self.0).append_entry(0, &[Command::StartEpoch { recovery_id: 7 }]);
+        (self.0).append_entry(
+            0,
+            &[Command::StartEpoch {
+                recovery_id: 7,
+                keeps_live_jobs,
+            }],
+        );
         (self.0.commit_lag, self.0.is_new_term) = (0, true);
         self.list_terminal_entries()
     }
@@ -860,7 +870,10 @@ fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an
         scenario.submit_job(100, 3000);
         scenario.0.is_new_term = true;
         let expired = scenario.decide_job(60_000);
-        let report = scenario.0.state.build_loss_report(reporter, time, None);
+        let report = scenario
+            .0
+            .state
+            .build_loss_report(reporter.into(), time, None);
         scenario.0.append_entry(1, &[report]);
         assert!(!scenario.0.state.is_lost(&expired));
         scenario.start_epoch();
@@ -899,7 +912,7 @@ fn a_rollback_is_announced_from_the_last_kept_entry() {
         }
         let state = &scenario.0.state;
         let open_gap_start = is_gap_open.then_some(kept_time);
-        let report = state.build_loss_report(BANK, kept_time.add_ms(500), open_gap_start);
+        let report = state.build_loss_report(BANK.into(), kept_time.add_ms(500), open_gap_start);
         assert_eq!(state.find_rollback_time(&[report]), Some(kept_time));
     }
 }
@@ -965,4 +978,78 @@ fn a_lost_entry_is_recognized_in_the_millisecond_of_the_last_kept_one() {
     assert!(state.has_skipped_entry(index + 1, time));
     assert!(!state.has_skipped_entry(index, time));
     assert!(!state.has_skipped_entry(index + 1, scenario.0.now));
+}
+
+/// One job has an uncertified decision, one is decided in the new epoch, and one stays live.
+#[test]
+fn an_epoch_from_intact_logs_keeps_each_job_until_its_bank_names_a_lost_entry() {
+    for (reporter, is_reported_early) in [
+        (BankId(1), true),
+        (BankId(1), false),
+        (BANK, true),
+        (BANK, false),
+    ] {
+        let (mut scenario, lease) = Scenario::start_lease(3000);
+        scenario.turn_on_version(6);
+        scenario.submit_job(100, 3000);
+        scenario.submit_job(101, 600_000);
+        let time = scenario.0.now.add_ms(500);
+        if is_reported_early {
+            let report = scenario
+                .0
+                .state
+                .build_loss_report(reporter.into(), time, None);
+            scenario.0.append_entry(1, &[report]);
+        }
+        scenario.complete_lease(&lease);
+        let mut entries = vec![scenario.decide_job(1)];
+        entries.extend(scenario.apply_epoch_start(true));
+        scenario.append_tick(60_000);
+        entries.extend(scenario.list_terminal_entries());
+        scenario.submit_job(102, 3000);
+        if !is_reported_early {
+            assert!(scenario.0.state.has_former_outcomes(BANK, time));
+            (scenario.0).append_entry(
+                1,
+                &[Command::LoseFormerOutcomes {
+                    bank: reporter,
+                    time,
+                }],
+            );
+            entries.extend(scenario.list_terminal_entries());
+        }
+        let (state, account) = (&scenario.0.state, scenario.0.state.get_account(BANK));
+        let lost_count = entries.iter().filter(|entry| state.is_lost(entry)).count();
+        let counts = [
+            lost_count as u64,
+            state.count_callbacks(),
+            account.charged_count,
+            account.refunded_count,
+            account.held_count,
+        ];
+        assert_eq!(
+            counts,
+            if reporter == BANK {
+                [3, 0, 0, 0, 1]
+            } else {
+                [0, 2, 1, 1, 2]
+            }
+        );
+    }
+}
+
+#[test]
+fn a_shard_can_be_sealed_once_every_report_is_withdrawn() {
+    let mut scenario = Scenario::new();
+    scenario.turn_on_version(6);
+    let agents = [0, 1].map(|index| bulwark_types::ids::AgentId { bank: BANK, index });
+    let reports =
+        agents.map(|agent| (scenario.0.state).build_loss_report(agent, scenario.0.now, None));
+    scenario.0.append_entry(1, &reports);
+    for agent in agents {
+        assert!(!scenario.0.state.can_seal());
+        (scenario.0).append_entry(1, &[Command::WithdrawLostEntry(agent)]);
+    }
+    assert!(scenario.0.state.can_seal());
+    assert_eq!(scenario.0.state.find_rollback_time(&[]), None);
 }

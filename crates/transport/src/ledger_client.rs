@@ -84,6 +84,11 @@ impl LeaderTracker {
         })
     }
 
+    /// Returns whether this process's record has a later epoch of the shard than `epoch`.
+    fn has_epoch_ended(&self, epoch: u32) -> bool {
+        epoch < (self.network.get_records().get_record()).get_epoch(self.shard)
+    }
+
     fn record_hint(&self, replica: u8, hint: LeaderHint) {
         if usize::from(hint.replica) >= REPLICA_COUNT {
             return;
@@ -328,10 +333,11 @@ impl LedgerClient {
         superseded_calls: &mut Vec<Call>,
         deadline: Instant,
     ) -> Result<LedgerResponse, AttemptError> {
-        let replica = leader
-            .borrow_and_update()
-            .ok_or(AttemptError::NoLeader)?
-            .replica;
+        let LeaderHint { epoch, replica, .. } =
+            (leader.borrow_and_update()).ok_or(AttemptError::NoLeader)?;
+        if self.tracker.has_epoch_ended(epoch) {
+            return Err(AttemptError::NoLeader);
+        }
         let relay = self.tracker.relays.lock()[usize::from(replica)];
         let node = self.tracker.get_replica_node(relay.unwrap_or(replica));
         let payload = match relay {
@@ -355,6 +361,9 @@ impl LedgerClient {
                 call.cancel()
             }
         }?;
+        if self.tracker.has_epoch_ended(epoch) {
+            return Err(AttemptError::LeadershipLost);
+        }
         match wire::decode(&bytes)? {
             LedgerResponse::NotLeader(hint) => {
                 if let Some(hint) = hint {

@@ -11,7 +11,7 @@ use bulwark_messages::ledger_api::{
 use bulwark_transport::{
     Channel, LedgerClient, LedgerError, LedgerReply, Responder, testing::TestNetwork,
 };
-use bulwark_types::{ids::ShardId, record::LogPosition, time::Timestamp, wire};
+use bulwark_types::{ids::ShardId, record::LogPosition, testing::end_epoch, time::Timestamp, wire};
 use support::{TIMEOUT, build_network, parse_node};
 use tokio::{
     sync::{mpsc, watch},
@@ -227,5 +227,36 @@ async fn the_newest_seen_entry_of_each_epoch_is_kept() {
     assert_eq!(
         *client.watch_seen_entries().borrow(),
         [(0, 9), (2, 7)].map(build_entry)
+    );
+}
+
+#[tokio::test]
+async fn no_answer_of_an_ended_epoch_is_returned() {
+    let cluster = build_network();
+    let [mut old_leader, mut new_leader] = [0, 1].map(|index| Replica::start(&cluster, index));
+    let (network, _inbox) = cluster.start_node(parse_node("bank:bank-00"));
+    let (client, records) = (
+        LedgerClient::new(network.clone(), ShardId(0)),
+        network.get_records(),
+    );
+    let end_during_request = async {
+        let responder = old_leader.requests.recv().await.unwrap();
+        (records.install_record(end_epoch(&records.get_record(), ShardId(0)))).unwrap();
+        responder.respond(wire::encode(&DONE));
+    };
+    let request = client.request_as_bank(BankRequest::GetAccount, Duration::from_secs(2));
+    let (reply, ()) = tokio::join!(request, end_during_request);
+    assert!(reply.unwrap_err().had_unknown_outcome);
+    assert!(old_leader.requests.is_empty());
+
+    new_leader.leader.send_replace(LeaderHint {
+        epoch: 1,
+        ..NEW_LEADER
+    });
+    let request = client.request_as_bank(BankRequest::GetAccount, TIMEOUT);
+    assert!(
+        tokio::join!(request, new_leader.answer_request(DONE))
+            .0
+            .is_ok()
     );
 }

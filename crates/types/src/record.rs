@@ -21,7 +21,9 @@ pub use self::{
     adoption::{AdoptedRecovery, AdoptionError, LoggedFacts},
     keys::{KEY_SET_FILE, KeyError, KeySetFile},
     members::{Member, MemberRole, NoBookStatement},
-    recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
+    recovery::{
+        Consent, ConsentDetails, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy,
+    },
     retirement::Retirement,
     signed::{AuthorityKey, SignedRecord},
 };

@@ -16,7 +16,9 @@ use crate::{
     },
     keys::RootSecret,
     policy::{Policy, PolicyFile},
-    record::{ActivePolicy, AuthorityKey, ClusterRecord, SignedRecord},
+    record::{
+        ActivePolicy, AuthorityKey, ClusterRecord, Consent, Recovery, ShardCopy, SignedRecord,
+    },
     subject::{BorrowerSalt, JobSubject},
     topology::{
         BankEntry, ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology,
@@ -154,6 +156,30 @@ pub fn revise_record(
     let mut next = record.build_successor(record.revision + 1);
     change(&mut next);
     sign_record(next)
+}
+
+/// Returns the successor of `record` in which replicas 0 to 2 have ended the epoch of `shard`.
+pub fn end_epoch(record: &SignedRecord, shard: ShardId) -> SignedRecord {
+    let copy = ShardCopy {
+        cluster_id: record.cluster_id,
+        shard,
+        recovery_id: 0,
+        position: Default::default(),
+        complete_before: Default::default(),
+        digest: Default::default(),
+        term_gaps: Vec::new(),
+    };
+    let consents = [0, 1, 2].map(|replica| {
+        let (epoch, key) = (
+            record.get_epoch(shard) + 1,
+            derive_tls_key(ReplicaId { shard, replica }),
+        );
+        Consent::sign(replica, epoch, copy.clone(), Default::default(), &key).expect("a valid key")
+    });
+    revise_record(record, |next| {
+        let revision = next.revision;
+        (next.recoveries.entry(shard).or_default()).push(Recovery { revision, consents });
+    })
 }
 
 /// Returns a TLS key of `replica` in PKCS #8, for [`crate::record::Consent::sign`].

@@ -111,7 +111,13 @@ fn a_term_that_is_taken_up_at_the_start_of_an_epoch_is_replaced() {
             previous_term: record.term,
             incarnation: record.incarnation,
         };
-        for command in [claim, Command::StartEpoch { recovery_id: 7 }] {
+        for command in [
+            claim,
+            Command::StartEpoch {
+                recovery_id: 7,
+                keeps_live_jobs: false,
+            },
+        ] {
             world.ledger.append_entry(world.now, &[command]);
         }
         world.run_for(to_duration(1000));

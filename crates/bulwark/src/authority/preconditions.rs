@@ -1,8 +1,12 @@
 //! Checks in a saved `GET /v1/cluster` that the cluster is ready for a change that cannot be taken back.
 //!
-//! Only availability depends on these checks. A premature change fails checks, and gives no wrong answer.
+//! A premature change fails checks, and gives no wrong answer. Only those that concern an import can lose jobs.
 
-use std::{collections::BTreeSet, fmt::Display, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    fmt::Display,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use bulwark_deploy::files;
@@ -22,7 +26,7 @@ pub struct StatusArguments {
     status: Option<PathBuf>,
     /// Skip that check. Checks fail wherever a process is not ready.
     #[arg(long)]
-    force: bool,
+    pub force: bool,
 }
 
 impl StatusArguments {
@@ -48,6 +52,21 @@ impl StatusArguments {
 fn get_directory(status: &ClusterStatus, shard: ShardId) -> anyhow::Result<&Directory> {
     (status.shards.get(&shard).and_then(Option::as_ref))
         .with_context(|| format!("shard {shard} has not answered the agent"))
+}
+
+/// Like [`get_directory`], and fails if `shard` has been recovered since.
+fn get_current_directory<'a>(
+    status: &'a ClusterStatus,
+    record: &ClusterRecord,
+    shard: ShardId,
+) -> anyhow::Result<&'a Directory> {
+    let directory = get_directory(status, shard)?;
+    let (actual, expected) = (directory.leader.epoch, record.get_epoch(shard));
+    ensure!(
+        actual == expected,
+        "shard {shard} has answered in epoch {actual}, expected epoch {expected}"
+    );
+    Ok(directory)
 }
 
 /// Fails with `items` and `predicate` as its message, unless there is no item.
@@ -97,8 +116,10 @@ pub fn check_import(
     shard: ShardId,
     heir: ShardId,
 ) -> anyhow::Result<()> {
-    let import = (get_directory(status, heir)?.imports.get(&shard))
-        .with_context(|| format!("shard {heir} has not begun to import shard {shard}"))?;
+    let import = (get_current_directory(status, record, heir)?
+        .imports
+        .get(&shard))
+    .with_context(|| format!("shard {heir} has not begun to import shard {shard}"))?;
     let epoch = record.get_epoch(shard);
     ensure!(
         import.source_epoch == epoch,
@@ -109,6 +130,31 @@ pub fn check_import(
         import.is_complete,
         "shard {heir} is importing shard {shard}, and has {} of its entries",
         import.entry_count
+    );
+    Ok(())
+}
+
+/// Checks that a recovery of `shard` makes no heir discard a complete import, which may be the last copy of its jobs.
+pub fn check_no_import(
+    status_path: Option<&Path>,
+    record: &ClusterRecord,
+    shard: ShardId,
+) -> anyhow::Result<()> {
+    let Some((_, heir)) = (record.find_open_retirement()).filter(|&(retired, _)| retired == shard)
+    else {
+        return Ok(());
+    };
+    let path = status_path.with_context(|| {
+        format!(
+            "shard {shard} is retired, and its recovery discards what shard {heir} has imported; if that import is complete, \
+             run `bulwark authority remove-shard {shard}` instead, and otherwise pass --status"
+        )
+    })?;
+    let status = files::read_json(path).context("--status is no response to GET /v1/cluster")?;
+    get_current_directory(&status, record, heir)?;
+    ensure!(
+        check_import(&status, record, shard, heir).is_err(),
+        "shard {heir} has every job of shard {shard}; run `bulwark authority remove-shard {shard}` instead, which loses none"
     );
     Ok(())
 }

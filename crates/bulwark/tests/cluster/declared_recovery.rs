@@ -17,8 +17,8 @@ use crate::support::{
     TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     parse_node,
-    paused_workers::submit_to_paused_workers,
-    recovery::{back_up_replica, recover_shard, restore_shard},
+    paused_workers::{list_nodes, submit_to_paused_workers},
+    recovery::{back_up_replica, erase_shard, recover_shard, restore_shard},
     run_successfully, wait_until,
     webhook::Webhook,
 };
@@ -137,7 +137,7 @@ fn resume_processes(cluster: &LocalCluster) {
     }
 }
 
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     let status = Command::new("cp").arg("-a").args([source, target]).status();
     assert!(status.unwrap().success());
 }
@@ -478,4 +478,148 @@ async fn disks_of_a_former_epoch_rejoin_after_a_founder_was_replaced() {
         desk.run_check("second", &build_request("second")).await,
         job
     );
+}
+
+/// Backs up the longest log of the stopped replicas 0 to 2, recovers from it, and starts those three.
+async fn recover_from_longest_log(cluster: &LocalCluster) {
+    let (directory, mut positions) = (cluster.get_directory(), BTreeMap::new());
+    for index in 0..3 {
+        let command = format!("ledger inspect --config ledger-0-{index}/node.toml");
+        let output = run_successfully(directory, &command).await;
+        let words = output.lines().nth(1).unwrap().split([' ', ',']);
+        positions.insert(Vec::from_iter(words.flat_map(str::parse::<u64>)), index);
+    }
+    back_up_replica(cluster, 0, positions.pop_last().unwrap().1, "backup").await;
+    restore_shard(directory, 0, "backup", [0, 1, 2]).await;
+    for &replica in &list_replicas()[..3] {
+        cluster.spawn_process(replica).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
+    let workspace = Workspace::acquire().await;
+    let (cluster, webhook) = start_with_webhook(&workspace).await;
+    let desk = connect_desk(&cluster);
+    let jobs = submit_to_paused_workers(&cluster, 60_000).await;
+    for replica in list_replicas() {
+        cluster.kill_process(replica).unwrap();
+    }
+    resume_processes(&cluster);
+    recover_from_longest_log(&cluster).await;
+    for job in &jobs {
+        let job = desk.wait_until_terminal(job.job_id).await;
+        assert_approved(&job, &desk.fetch_jwks().await);
+        let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
+        wait_until("the job has its callback", has_callback).await;
+    }
+    let account: Value = desk.fetch_json("/v1/account").await;
+    assert_eq!(account["charged_count"], jobs.len());
+}
+
+/// The founders' disks return to a time at which a decided job was live, and look intact.
+#[tokio::test]
+async fn a_rolled_back_founder_gives_no_kept_job_a_second_result() {
+    let workspace = Workspace::acquire().await;
+    let (cluster, webhook) = start_with_webhook(&workspace).await;
+    let (desk, replicas) = (connect_desk(&cluster), list_replicas());
+    let get_path = |replica| cluster.get_process(replica).unwrap().data_directory;
+    let job_id = submit_to_paused_workers(&cluster, 60_000).await[0].job_id;
+    for &replica in &replicas[..3] {
+        cluster.pause_process(replica).unwrap();
+        copy_directory(
+            &get_path(replica),
+            &get_path(replica).with_extension("copy"),
+        );
+    }
+    resume_processes(&cluster);
+    let decided = desk.wait_until_terminal(job_id).await;
+    let key = find_key(&desk, &decided).await;
+    erase_shard(&cluster, 0);
+    for &replica in &replicas[..3] {
+        fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
+    }
+    recover_from_longest_log(&cluster).await;
+    let job = desk.run_check("new", &build_request("new")).await;
+    let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
+    wait_until("the new job has its callback", has_callback).await;
+    assert_outcome_lost(&desk, &webhook, &key, &decided).await;
+}
+
+#[tokio::test]
+async fn each_consent_permits_one_restore_in_its_own_directory() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, directory) = (connect_desk(&cluster), cluster.get_directory());
+    let job = desk.run_check("kept", &build_request("kept")).await;
+    desk.run_check("certifying", &build_request("certifying"))
+        .await;
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    erase_shard(&cluster, 0);
+    // The shard has not served after the first, and the founders consent to the same copy again.
+    for _ in 0..2 {
+        restore_shard(directory, 0, "backup", [0, 1, 2]).await;
+    }
+    for replica in list_replicas() {
+        cluster.spawn_process(replica).unwrap();
+    }
+    assert_eq!(desk.run_check("kept", &build_request("kept")).await, job);
+
+    erase_shard(&cluster, 0);
+    let restore = "ledger restore --config ledger-0-0/node.toml --backup backup";
+    for command in [restore, "ledger inspect --config ledger-0-0/node.toml"] {
+        assert_refused(directory, command, &["does not exist", "--data-directory"]).await;
+    }
+    fs::create_dir(directory.join("ledger-0-0/data")).unwrap();
+    assert_refused(directory, restore, &["has no unused consent to epoch 2"]).await;
+}
+
+/// The shard runs on after its rollback until its log is longer than the backup's, and no agent reports the loss.
+#[tokio::test]
+async fn a_backup_with_entries_that_a_rollback_has_lost_is_abandoned() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, directory) = (connect_desk(&cluster), cluster.get_directory());
+    let inspect_backup = async |name: &str| {
+        let command = format!("ledger inspect --config ledger-0-0/node.toml --backup {name}");
+        run_successfully(directory, &command).await
+    };
+    let read_index = async |name: &str| {
+        let output = inspect_backup(name).await;
+        let line = output.lines().nth(1).unwrap();
+        line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    back_up_replica(&cluster, 0, 0, "kept").await;
+    for key in ["lost", "certifying"] {
+        desk.run_check(key, &build_request(key)).await;
+    }
+    back_up_replica(&cluster, 0, 0, "lost").await;
+    erase_shard(&cluster, 0);
+    for agent in list_nodes(&cluster, |node| matches!(node, NodeId::Agent(_))) {
+        cluster.kill_process(agent).unwrap();
+    }
+    for replica in list_replicas() {
+        copy_directory(
+            &directory.join("kept"),
+            &cluster.get_process(replica).unwrap().data_directory,
+        );
+        cluster.spawn_process(replica).unwrap();
+    }
+    let lost_index = read_index("lost").await;
+    wait_until("the log has passed the backup's", async || {
+        fs::remove_dir_all(directory.join("longest")).ok();
+        back_up_replica(&cluster, 0, 0, "longest").await;
+        read_index("longest").await > lost_index + 2
+    })
+    .await;
+    erase_shard(&cluster, 0);
+    restore_shard(directory, 0, "longest", [0, 1, 2]).await;
+    for (name, expected) in [
+        ("kept", "recovery: yes"),
+        ("longest", "recovery: yes"),
+        ("lost", "abandoned timeline"),
+    ] {
+        let output = inspect_backup(name).await;
+        assert!(output.contains(expected), "{name}: {output}");
+    }
 }

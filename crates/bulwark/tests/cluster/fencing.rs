@@ -51,6 +51,7 @@ async fn data_of_another_shard_or_cluster_is_refused() {
     run_successfully(&workspace, backup).await;
 
     let _other = LocalCluster::create(&workspace.join("other"), &options).unwrap();
+    fs::create_dir(workspace.join("restored")).unwrap();
     for command in [
         "node --data-directory cluster/ledger-1-1/data",
         "ledger restore --data-directory restored --backup backup --accept-data-loss",
@@ -167,7 +168,8 @@ async fn commands_leave_files_that_the_replica_can_use() {
     run_script(
         r#""$0" ledger backup $1 --output backup
         find backup -type f -exec chmod 400 {} +
-        rm -r cluster/ledger-0-*/data"#,
+        rm -r cluster/ledger-0-*/data
+        ln -s ../../restored cluster/ledger-0-0/data"#,
     )
     .await;
     declare_recovery(cluster.get_directory(), 0, "../backup", [0, 1, 2]).await;

@@ -9,18 +9,21 @@ use serde_json::{Value, json};
 
 use crate::{
     agents::{connect_desks, start_agent},
+    declared_recovery::copy_directory,
     growth::{list_jobs, plan_shard, run_checks},
-    membership::{generate_keys, revise_topology, run_authority},
+    membership::{generate_keys, install_revision, revise_topology, run_authority},
     revisions::install_selectively,
     support::{
-        Workspace, assert_refused,
+        TIMEOUT, Workspace, assert_refused,
         authority::{run_authority_when_ready, save_status},
         build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
         fetch_metric,
         load::Load,
         parse_node,
-        recovery::{back_up_replica, recover_shard},
+        recovery::{
+            back_up_replica, collect_consents, erase_shard, recover_shard, start_recovered_shard,
+        },
         wait_until,
         webhook::Webhook,
     },
@@ -38,7 +41,7 @@ fn list_processes(cluster: &LocalCluster, shard: u16) -> Vec<NodeId> {
     nodes.filter(is_in_shard).collect()
 }
 
-async fn restart_leader(cluster: &LocalCluster, shard: u16) {
+async fn find_leader(cluster: &LocalCluster, shard: u16) -> NodeId {
     let (shard, mut leader) = (ShardId(shard), None);
     wait_until("the shard has five voters", async || {
         let status: ClusterStatus = connect_desk(cluster).fetch_json("/v1/cluster").await;
@@ -49,7 +52,11 @@ async fn restart_leader(cluster: &LocalCluster, shard: u16) {
     })
     .await;
     let replica = leader.unwrap();
-    (cluster.restart_process(NodeId::Ledger(ReplicaId { shard, replica }))).unwrap();
+    NodeId::Ledger(ReplicaId { shard, replica })
+}
+
+async fn restart_leader(cluster: &LocalCluster, shard: u16) {
+    (cluster.restart_process(find_leader(cluster, shard).await)).unwrap();
 }
 
 /// Installs the removal of `shard` at one agent, and kills `processes` once `desks` no longer use it.
@@ -239,7 +246,13 @@ async fn heir_that_lacks_a_removed_shard_reports_its_jobs_as_lost() {
     run_authority(&cluster, "retire-shard 1 --force").await;
     install_selectively(&cluster, |_| true).await;
     wait_for_import(&desk).await;
+    save_status(&cluster).await;
     recover_shard(&cluster, 0, "backup").await;
+    let (directory, removal) = (
+        cluster.get_directory(),
+        "authority remove-shard 1 --directory authority --status status.json",
+    );
+    assert_refused(directory, removal, &["shard 0 has answered in epoch 0"]).await;
     wait_for_import(&desk).await;
     run_authority_when_ready(&cluster, "remove-shard 1").await;
     stop_removed_shard(&cluster, std::slice::from_ref(&desk), 1, &processes).await;
@@ -248,7 +261,27 @@ async fn heir_that_lacks_a_removed_shard_reports_its_jobs_as_lost() {
     assert_eq!(later_cursor.rsplit('.').next(), cursor.rsplit('.').next());
 
     // After it, only a backup from after the import has the jobs.
-    recover_shard(&cluster, 0, "backup").await;
+    erase_shard(&cluster, 0);
+    install_revision(
+        &cluster,
+        &[
+            parse_node("ledger:0:0"),
+            parse_node("ledger:0:1"),
+            parse_node("ledger:0:2"),
+        ],
+    )
+    .await;
+    std::fs::create_dir(directory.join("ledger-0-0/data")).unwrap();
+    let consent = "ledger consent --config ledger-0-0/node.toml --backup backup --output consent.json --accept-data-loss";
+    assert_refused(
+        directory,
+        consent,
+        &["lacks the import of the removed shard 1"],
+    )
+    .await;
+    let consents = collect_consents(directory, 0, "backup", [0, 1, 2], " --abandon-shard 1").await;
+    run_authority(&cluster, &format!("recover-shard 0 {consents}")).await;
+    start_recovered_shard(&cluster, 0, "backup").await;
     wait_for_import(&desk).await;
     let (ids, last_cursor) = list_jobs(&desk, "v1".into()).await;
     assert_eq!(ids.len(), jobs.iter().filter(|job| is_kept(job)).count());
@@ -314,6 +347,14 @@ async fn premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operat
     let is_kept = |job: &&JobDocument| topology.get_job_shard(job.job_id) != ShardId(1);
     wait_for_count(jobs.iter().filter(is_kept).count()).await;
     assert!(fetch_account().await["recovery_id"].is_string());
+
+    // The heir has never had the keys of that shard's groups.
+    let (keys, agent) = (desk.fetch_jwks().await, parse_node("bank:bank-00"));
+    cluster.kill_process(agent).unwrap();
+    std::fs::remove_dir_all(cluster.get_process(agent).unwrap().data_directory).unwrap();
+    cluster.spawn_process(agent).unwrap();
+    (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
+    assert_eq!(desk.fetch_jwks().await, keys);
 }
 
 #[tokio::test]
@@ -340,7 +381,14 @@ async fn removal_brings_back_no_job_that_a_recovery_of_the_retired_shard_has_los
     std::fs::rename(directory.join("status.json"), directory.join("old.json")).unwrap();
     back_up_replica(&cluster, 0, 0, "heir").await;
 
-    recover_shard(&cluster, 1, "source").await;
+    erase_shard(&cluster, 1);
+    let consents = collect_consents(directory, 1, "source", [0, 1, 2], "").await;
+    let declaration = format!("authority recover-shard --directory authority 1 {consents}");
+    assert_refused(directory, &declaration, &["is retired", "remove-shard 1"]).await;
+    let declaration = format!("{declaration} --status old.json");
+    assert_refused(directory, &declaration, &["has every job of shard 1"]).await;
+    run_authority(&cluster, &format!("recover-shard 1 {consents} --force")).await;
+    start_recovered_shard(&cluster, 1, "source").await;
     // That backup has the import of the former epoch.
     recover_shard(&cluster, 0, "heir").await;
     let retried_jobs = run_checks(&desk, "lost").await;
@@ -360,4 +408,71 @@ async fn removal_brings_back_no_job_that_a_recovery_of_the_retired_shard_has_los
         let request = desk.build_read(&format!("/v1/checks/{}", job.job_id));
         assert_eq!(request.send().await.unwrap().status(), 404);
     }
+}
+
+#[tokio::test]
+async fn heir_imports_the_shard_if_only_its_leader_has_installed_a_premature_removal() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let jobs = run_checks(&desk, "key").await;
+    let leader = find_leader(&cluster, 0).await;
+    run_authority(&cluster, "retire-shard 1 --force").await;
+    run_authority(&cluster, "remove-shard 1 --force").await;
+    install_selectively(&cluster, |&node| node == leader).await;
+    wait_for_import(&desk).await;
+    assert_eq!(run_checks(&desk, "key").await, jobs);
+}
+
+/// All disks of the heir return to a time before the import, and every operator has installed the removal.
+#[tokio::test]
+async fn rolled_back_heir_gives_up_no_shard_that_it_had_imported() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, directory) = (connect_desk(&cluster), cluster.get_directory());
+    let (jobs, processes) = (run_checks(&desk, "key").await, list_processes(&cluster, 1));
+    back_up_replica(&cluster, 0, 0, "earlier").await;
+    run_authority(&cluster, "retire-shard 1 --force").await;
+    install_selectively(&cluster, |_| true).await;
+    run_authority_when_ready(&cluster, "remove-shard 1").await;
+    stop_removed_shard(&cluster, std::slice::from_ref(&desk), 1, &processes).await;
+    install_selectively(&cluster, |_| true).await;
+    run_checks(&desk, "certifying").await;
+    back_up_replica(&cluster, 0, 0, "later").await;
+
+    erase_shard(&cluster, 0);
+    let agent = parse_node("bank:bank-00");
+    cluster.kill_process(agent).unwrap();
+    std::fs::remove_file(directory.join("bank-00/data/seen-entry-0.v1")).unwrap();
+    for index in 0..5 {
+        let replica = parse_node(&format!("ledger:0:{index}"));
+        copy_directory(
+            &directory.join("earlier"),
+            &cluster.get_process(replica).unwrap().data_directory,
+        );
+        cluster.spawn_process(replica).unwrap();
+    }
+    cluster.spawn_process(agent).unwrap();
+    wait_until("the heir names the lost import", async || {
+        let Ok(response) = desk.build_read("/v1/account").send().await else {
+            return false;
+        };
+        assert_eq!(
+            response.status(),
+            503,
+            "VIOLATION: the heir serves without the import"
+        );
+        (response.text().await.unwrap()).contains("has lost its import of the removed shard 1")
+    })
+    .await;
+    recover_shard(&cluster, 0, "later").await;
+    assert_eq!(run_checks(&desk, "key").await, jobs);
 }

@@ -91,6 +91,7 @@ fn two_processes_with_one_key_complete_no_two_majorities() {
 async fn start_copy(world: &Arc<World>, index: ReplicaIndex) -> Replica<u64> {
     let disk = SimulatedDisk::new(world.random.clone());
     disk.state.lock().files = world.copy_files(index);
+    *world.second_disk.lock() = Some((index, disk.clone()));
     world.boot_process(REPLICA_COUNT, index, disk).await
 }
 

@@ -6,7 +6,7 @@ use bulwark_consensus::{
     AppliedEntry, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,
 };
 
-use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
+use bulwark_simulation_runtime::sleep_ms;
 
 use crate::checker::{State, find_new_epoch};
 use crate::world::World;
@@ -42,7 +42,7 @@ impl StateMachine for Machine {
         let is_restored = previous.epoch < self.0.config.lock().identity.epoch
             || find_new_epoch(&entry).is_some();
         assert!(
-            !is_new || is_restored || is_on_majority(&self.0.disks, &entry.seed),
+            !is_new || is_restored || self.0.is_on_majority(&entry.seed),
             "VIOLATION: index {} was applied before a majority had it on disk",
             entry.index
         );

@@ -12,7 +12,8 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use bulwark_simulation_runtime::{
-    Files, ProcessExecutor, Random, Scheduler, SimulatedDisk, run_in_virtual_time, sleep_ms,
+    Files, ProcessExecutor, Random, Scheduler, SimulatedDisk, is_on_majority, run_in_virtual_time,
+    sleep_ms,
 };
 
 use crate::checker::{Checker, State};
@@ -45,6 +46,8 @@ pub struct World {
     pub conditions: Mutex<Conditions>,
     pub checker: Mutex<Checker>,
     pub disks: Vec<SimulatedDisk>,
+    /// The disk of the second process of one replica, and that replica's index.
+    pub second_disk: Mutex<Option<(ReplicaIndex, SimulatedDisk)>>,
     nodes: Vec<Mutex<Node>>,
     started_at: Instant,
 }
@@ -87,6 +90,7 @@ impl World {
             }),
             checker: Mutex::default(),
             disks: ALL.into_iter().map(create_disk).collect(),
+            second_disk: Mutex::default(),
             // The last node is for a second process of one replica.
             nodes: (0..=REPLICA_COUNT).map(|_| Mutex::default()).collect(),
             started_at: Instant::now(),
@@ -105,6 +109,20 @@ impl World {
 
     pub fn get_disk(&self, index: ReplicaIndex) -> &SimulatedDisk {
         &self.disks[usize::from(index)]
+    }
+
+    /// Returns whether a majority of the replicas has `needle` on disk. One with two processes counts once.
+    pub fn is_on_majority(&self, needle: &[u8]) -> bool {
+        is_on_majority(&self.disks, needle)
+            || self
+                .second_disk
+                .lock()
+                .clone()
+                .is_some_and(|(index, disk)| {
+                    let mut disks = self.disks.clone();
+                    disks[usize::from(index)] = disk;
+                    is_on_majority(&disks, needle)
+                })
     }
 
     pub fn copy_files(&self, index: ReplicaIndex) -> Files {

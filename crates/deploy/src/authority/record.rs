@@ -32,6 +32,15 @@ pub(super) fn activate_first_policy(record: &mut ClusterRecord, policy: PolicyFi
     (record.policies).insert(policy.name, ActivePolicy { version, revision });
 }
 
+pub(super) fn add_key_sets(
+    record: &mut ClusterRecord,
+    key_sets: &[KeySetFile],
+) -> Result<(), DeployError> {
+    (key_sets.iter())
+        .try_for_each(|file| record.add_group_keys(file))
+        .map_err(|error| DeployError::Invalid(error.to_string()))
+}
+
 impl Authority {
     /// Publishes `topology` with the first record of a new cluster ID, to which `change` applies.
     pub(super) fn publish_first_record(
@@ -79,11 +88,7 @@ impl Authority {
     ) -> Result<(), DeployError> {
         self.publish_revision(|topology, record| {
             record.declare_recovery(shard, consents, topology)?;
-            for file in key_sets {
-                record
-                    .add_group_keys(file)
-                    .map_err(|error| DeployError::Invalid(error.to_string()))?;
-            }
+            add_key_sets(record, key_sets)?;
             Ok(Certificates::new())
         })
     }

@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 
 use bulwark_types::{
     ids::ShardId,
-    record::{ClusterRecord, Retirement},
+    record::{ClusterRecord, KeySetFile, Retirement},
     topology::Topology,
 };
 
-use super::{Authority, record::Certificates, rollouts::compute_weights};
+use super::{
+    Authority,
+    record::{Certificates, add_key_sets},
+    rollouts::compute_weights,
+};
 use crate::DeployError;
 
 /// Returns the shards that would get the slots of `shard`. Fails if it cannot be retired.
@@ -56,8 +60,12 @@ impl Authority {
             let heir = (successors.iter().copied().find(is_selected)).ok_or_else(|| {
                 DeployError::Invalid("the heir must be another shard that has slots".into())
             })?;
-            let removed_in = None;
-            (record.retirements).insert(shard, Retirement { heir, removed_in });
+            let retirement = Retirement {
+                heir,
+                removed_in: None,
+                is_imported: false,
+            };
+            record.retirements.insert(shard, retirement);
             if record.slots.list_owners().contains(&shard) {
                 let mut weights = compute_weights(topology, record);
                 weights.retain(|other, _| successors.contains(other));
@@ -70,10 +78,21 @@ impl Authority {
     }
 
     /// Publishes a revision without the processes of the retired `shard`, for which its heir then answers.
-    pub fn remove_shard(&self, shard: ShardId) -> Result<(), DeployError> {
+    /// It also records the keys of `key_sets`, which the heir lacks unless `is_imported`.
+    pub fn remove_shard(
+        &self,
+        shard: ShardId,
+        is_imported: bool,
+        key_sets: &[KeySetFile],
+    ) -> Result<(), DeployError> {
         self.publish_revision(|topology, record| {
-            let (heir, removed_in) = (find_heir(record, shard)?, Some(record.revision));
-            (record.retirements).insert(shard, Retirement { heir, removed_in });
+            let retirement = Retirement {
+                heir: find_heir(record, shard)?,
+                removed_in: Some(record.revision),
+                is_imported,
+            };
+            record.retirements.insert(shard, retirement);
+            add_key_sets(record, key_sets)?;
             let groups = (topology.groups).extract_if(.., |_, entry| entry.shard == shard);
             let groups = groups.map(|(group, _)| group).collect();
             topology.removed_shards.insert(shard, groups);

@@ -189,8 +189,8 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
-        StartEpoch { recovery_id: u64 },
-        RecordLostEntry { bank: u16, time: u64, lost_since: u64 },
+        StartEpoch { recovery_id: u64 } defaults { keeps_live_jobs: false },
+        RecordLostEntry { bank: u16, time: u64, lost_since: u64 } defaults { agent_index: None },
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
@@ -362,5 +362,5 @@ define_stored_types! {
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,
-    };
+    } defaults { loss_reports: Default::default(), kept_until: None };
 }

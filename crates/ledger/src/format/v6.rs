@@ -189,8 +189,8 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
-        StartEpoch { recovery_id: u64 },
-        RecordLostEntry { bank: u16, time: u64, lost_since: u64 },
+        StartEpoch { recovery_id: u64, keeps_live_jobs: bool },
+        RecordLostEntry { bank: u16, agent_index: Option<u8>, time: u64, lost_since: u64 },
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
@@ -208,6 +208,7 @@ define_stored_types! {
         Seal,
         Import(page: ImportPage),
         AbandonImport { origin: u16, heir: u16 },
+        WithdrawLostEntry(agent: AgentId),
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -325,6 +326,7 @@ define_stored_types! {
         index: u64, decided_at: u64, bank: u16, bank_sequence: u64, fee_cents: u64, is_charged: bool,
     };
     struct ResumedDecision = state::recovery::ResumedDecision { admitted_at: u64, decision: Decision };
+    struct LossReport = state::rollback::LossReport { time: u64, lost_since: u64 };
     struct TermGap = state::rollback::TermGap { last_index: u64, start: u64, end: u64 };
     struct LedgerState = state::LedgerState {
         index: u64,
@@ -359,6 +361,8 @@ define_stored_types! {
         slot_changes: Vec<SlotChange>,
         term_gaps: Vec<TermGap>,
         lost_since: Option<u64>,
+        loss_reports: Vec<(AgentId, LossReport)>,
+        kept_until: Option<u64>,
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,

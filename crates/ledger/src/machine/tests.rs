@@ -189,7 +189,10 @@ async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
         };
         let command = match is_released {
             true => Command::RecordForcedRecoveries(vec![7]),
-            false => Command::StartEpoch { recovery_id: 7 },
+            false => Command::StartEpoch {
+                recovery_id: 7,
+                keeps_live_jobs: false,
+            },
         };
         let mut entry = log.build_next_entry(0, &[command]);
         entry.recovery = is_released.then_some(RecoveryMark {

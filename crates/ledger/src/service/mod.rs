@@ -8,6 +8,7 @@ mod batch_leases;
 mod books;
 mod callback_leases;
 mod contributions;
+mod epoch;
 mod group;
 mod health;
 mod heartbeats;
@@ -247,11 +248,7 @@ impl Ledger {
         self.replica.shutdown().await;
     }
 
-    /// Answers a request of the authenticated process `caller`.
-    pub async fn handle_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
-        if let LedgerRequest::ExchangeRecords(offer) = request {
-            return LedgerResponse::Record(self.records.answer_offer(offer));
-        }
+    async fn dispatch_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
         if !matches!(request, LedgerRequest::FetchInput { .. }) {
             self.wait_for_first_commit().await;
             if self.require_leadership().is_ok() {

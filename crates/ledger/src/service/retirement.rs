@@ -5,6 +5,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
+use bulwark_consensus::ReplicaIndex;
 use bulwark_messages::ledger_api::{
     BankResponse, ExportCursor, ExportPosition, HistoryRequest, LedgerRequest, LedgerResponse,
     ShardSummary,
@@ -12,12 +13,12 @@ use bulwark_messages::ledger_api::{
 use bulwark_transport::{LedgerClient, Network};
 use bulwark_types::{
     ids::{BankId, ShardId},
-    record::ClusterRecord,
+    record::{ClusterRecord, Retirement},
 };
 use tokio::time::sleep;
 
 use super::{Ledger, RequestError, retention::BATCH_ENTRY_COUNT, validation::require};
-use crate::{command::Command, store::EntryKey};
+use crate::{command::Command, peer::Installation, store::EntryKey};
 
 /// Limits an import to about 10,000 jobs/s. A faster one would push the keys of new jobs out of `recent_keys`.
 const PAGE_INTERVAL: Duration = Duration::from_millis(50);
@@ -140,25 +141,47 @@ impl Ledger {
         Ok(())
     }
 
-    /// Gives up each removed shard that this one holds under `record` and has not imported: the removal was
-    /// forced, or a restore has lost the import. That loses data, so it fails until the operators have approved it.
+    /// Returns a removed shard that this one holds under `record` and has not imported, with its last removal.
+    fn find_missing_import(
+        &self,
+        record: &ClusterRecord,
+    ) -> Option<(ShardId, (ShardId, Retirement))> {
+        let origin = (record.list_held_shards(self.shard))
+            .find(|&origin| self.find_import(origin).is_none())?;
+        Some((origin, record.find_last_removal(origin)?))
+    }
+
+    /// While the shard serves nothing for lack of an import, returns the mask of the `peers` that should lead
+    /// instead of this replica. Only a topology from before the removal has the addresses of the source.
+    pub(super) fn select_importers(&self, peers: &[(ReplicaIndex, Installation)]) -> Option<u8> {
+        let (_, (source, removal)) = self.find_missing_import(&self.get_record())?;
+        let lacks_source = !(self.get_view)().topology.shards.contains_key(&source);
+        let importers = (peers.iter())
+            .filter(|(_, peer)| lacks_source && Some(peer.revision) < removal.removed_in);
+        Some(importers.fold(0, |mask, (index, _)| mask | 1 << index))
+    }
+
+    /// Gives up each removed shard that this one holds under `record` and has not imported. That loses data, so it
+    /// fails unless three operators have installed a forced removal, or have named the shard in their consents.
     pub(super) async fn abandon_missing_imports(
         &self,
         record: &ClusterRecord,
     ) -> Result<(), RequestError> {
         let heir = self.shard;
-        for origin in record.list_removed_shards() {
-            if record.find_holder(origin) != heir || self.find_import(origin).is_some() {
-                continue;
+        while let Some((origin, (_, removal))) = self.find_missing_import(record) {
+            let recovery = record.find_recovery(heir, self.config.identity.epoch);
+            if !recovery.is_some_and(|recovery| recovery.abandons_shard(origin)) {
+                require!(
+                    !removal.is_imported,
+                    "shard {heir} has lost its import of the removed shard {origin}; recover shard {heir} from a backup that has it"
+                );
+                let revision = removal.removed_in.unwrap_or_default();
+                require!(
+                    (self.get_logged_record())
+                        .is_some_and(|logged| logged.approved_revision >= revision),
+                    "shard {heir} has not imported the removed shard {origin}; keep that running until it has, or give up its jobs by installing revision {revision} at three replicas of shard {heir}"
+                );
             }
-            // The last removal can have passed on an earlier one.
-            let revisions = (record.retirements.values()).filter_map(|other| other.removed_in);
-            let revision = revisions.max().unwrap_or_default();
-            require!(
-                (self.get_logged_record())
-                    .is_some_and(|logged| logged.approved_revision >= revision),
-                "shard {heir} has not imported the removed shard {origin}; keep that running until it has, or give up its jobs by installing revision {revision} at three replicas of shard {heir}"
-            );
             self.propose_command(Command::AbandonImport { origin, heir })
                 .await?;
             tracing::error!(%origin, "this shard has no complete copy of a removed one, whose jobs are lost");

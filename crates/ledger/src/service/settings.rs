@@ -110,7 +110,8 @@ impl Ledger {
                 drop(self.records.offer_record(&record));
             }
             let majority = u32::from(self.config.replica_count) / 2 + 1;
-            let successor_mask = select_successors(&self.build_installation(), &peers, majority);
+            let successor_mask = (self.select_importers(&peers))
+                .unwrap_or_else(|| select_successors(&self.build_installation(), &peers, majority));
             outdated_count = if successor_mask == 0 {
                 0
             } else {

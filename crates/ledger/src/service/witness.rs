@@ -1,14 +1,19 @@
 //! Three rolled-back disks lose committed entries without a sign inside the shard. So each agent names
 //! the newest entry that it has seen of each epoch.
 //!
-//! Invariant: an agent gets no answer from a log that lacks its entry of the present epoch. If the log lacks one of
-//! a former epoch, it first loses each outcome of the agent's bank that the lost entries can contradict.
+//! Invariant: an agent gets no answer from a log that lacks its entry of the present epoch, nor while a sibling reports
+//! one that can contradict an outcome. If the log lacks one of a former epoch, it first loses each outcome of the
+//! agent's bank that the lost entries can contradict. A report lasts as long as its agent names the entry.
 
 use std::cmp::Ordering;
 
 use bulwark_consensus::Position;
 use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerResponse};
-use bulwark_types::{ids::AgentId, record::RecordId, time::Timestamp};
+use bulwark_types::{
+    ids::{AgentId, BankId},
+    record::RecordId,
+    time::Timestamp,
+};
 
 use super::{Ledger, RequestError};
 use crate::{command::Command, epoch::build_position};
@@ -39,10 +44,14 @@ impl Ledger {
                 Ordering::Greater => return Err(RequestError::NotLeader),
             }
         }
+        self.withdraw_report(agent).await?;
+        self.require_undisputed(agent.bank)?;
         let result = self.serve_bank(agent, record_id, request).await;
         Ok(
             match result.unwrap_or_else(|error| self.convert_error(error)) {
                 LedgerResponse::Bank(response) => {
+                    // A long poll can outlast the report.
+                    self.require_undisputed(agent.bank)?;
                     let (index, time) = {
                         let state = &self.shared.core.lock().state;
                         (state.index, state.time)
@@ -105,21 +114,43 @@ impl Ledger {
         agent: AgentId,
         seen: CommittedEntry,
     ) -> Result<bool, RequestError> {
-        let (CommittedEntry { position, time }, bank) = (seen, agent.bank);
-        if self.shared.core.lock().state.get_lost_entry_time(bank) == Some(time) {
+        let CommittedEntry { position, time } = seen;
+        if self.shared.core.lock().state.get_reported_time(agent) == Some(time) {
             return Ok(true);
         }
         if !self.lacks_entry(seen).await? {
             return Ok(false);
         }
-        let logged_time = self.shared.core.lock().state.get_lost_entry_time(bank);
+        let logged_time = self.shared.core.lock().state.get_reported_time(agent);
         if logged_time.is_none_or(|logged_time| time < logged_time) {
             tracing::error!(%agent, %position, %time, "an agent has seen a committed entry that this shard lacks");
             let open_gap_start = self.find_open_gap_start();
             let report =
-                (self.shared.core.lock().state).build_loss_report(bank, time, open_gap_start);
+                (self.shared.core.lock().state).build_loss_report(agent, time, open_gap_start);
             self.propose_command(report).await?;
         }
         Ok(true)
+    }
+
+    /// Call it once the log has been found to have the entry that `agent` names.
+    async fn withdraw_report(&self, agent: AgentId) -> Result<(), RequestError> {
+        let logged_time = self.shared.core.lock().state.get_reported_time(agent);
+        if let Some(time) = logged_time {
+            (self.propose_command(Command::WithdrawLostEntry(agent))).await?;
+            tracing::warn!(%agent, %time, "an agent no longer names the entry that this shard lacks");
+        }
+        Ok(())
+    }
+
+    fn require_undisputed(&self, bank: BankId) -> Result<(), RequestError> {
+        let agent = (self.shared.core.lock().state.list_disputing_agents(bank)).next();
+        let Some(agent) = agent else {
+            return Ok(());
+        };
+        // A follower may not have applied the withdrawal.
+        self.require_leadership()?;
+        Err(RequestError::Rejected(format!(
+            "the shard lacks an entry that {agent} has seen committed, so it may have lost jobs; its operators must declare a recovery"
+        )))
     }
 }

@@ -37,7 +37,7 @@ pub(crate) struct Bank {
     pub withdrawn_sequences: BTreeSet<u64>,
     /// The unpruned entries whose outcome a recovery has lost.
     pub lost_sequences: BTreeSet<u64>,
-    /// See [`super::LedgerState::get_lost_entry_time`].
+    /// The earliest entry that the bank has reported as lost under release 28eb9ef9, in this epoch.
     pub lost_entry_time: Option<Timestamp>,
     /// The unpruned resumed decisions of former epochs, which a witness can still dispute.
     pub former_decisions: Vec<ResumedDecision>,

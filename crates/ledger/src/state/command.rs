@@ -13,7 +13,7 @@ use bulwark_types::{
     batch::{BatchLease, EncryptedRequest, RowSet},
     book::{BookClaim, BookReport},
     hold_table::{ClaimWrite, HoldEntry, HoldRegister},
-    ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
+    ids::{AgentId, BankId, FencingToken, GroupId, ShardId, WorkerId},
     job::{JobHeader, SignedResult},
     reference::SealedReference,
     sibling_register::SiblingWrite,
@@ -116,18 +116,24 @@ pub enum Command {
     StartEpoch {
         /// See [`bulwark_types::record::ClusterRecord::get_recovery_id`].
         recovery_id: u64,
+        /// See [`bulwark_types::record::Recovery::keeps_live_jobs`].
+        keeps_live_jobs: bool,
     },
     /// An agent has seen a committed entry that this log lacks.
     RecordLostEntry {
         /// The agent's bank.
         bank: BankId,
+        /// The agent's index in the bank. Release 28eb9ef9 logged none, so only a recovery ends its reports.
+        agent_index: Option<u8>,
         /// The entry's ledger time.
         time: Timestamp,
         /// The time of this log's last entry before the rollback.
         lost_since: Timestamp,
     },
+    /// An agent no longer names the entry that it has reported as lost.
+    WithdrawLostEntry(AgentId),
     /// An agent has seen a committed entry of a former epoch that this log lacks. Loses the outcomes of
-    /// its bank's jobs that were live at that entry's time, and that the log has decided since.
+    /// its bank's jobs that were live at that entry's time, and that the log has decided or kept since.
     LoseFormerOutcomes {
         /// The agent's bank.
         bank: BankId,

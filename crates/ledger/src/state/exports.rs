@@ -38,7 +38,9 @@ impl LedgerState {
 
     /// Returns whether every decision is final. After a rollback, the shard needs a recovery first.
     pub fn can_seal(&self) -> bool {
-        self.jobs.is_empty() && self.uncertified_decisions.is_empty() && self.lost_since.is_none()
+        self.jobs.is_empty()
+            && self.uncertified_decisions.is_empty()
+            && self.find_rollback_time(&[]).is_none()
     }
 
     pub(super) fn seal(&mut self) {

@@ -42,8 +42,8 @@ use std::{
 use bulwark_consensus::AppliedEntry;
 use bulwark_messages::ledger_api::ShardTotals;
 use bulwark_types::{
-    ids::{BankId, FencingToken, GroupId, ShardId},
-    record::LoggedFacts,
+    ids::{AgentId, BankId, FencingToken, GroupId, ShardId},
+    record::{ClusterRecord, LoggedFacts},
     slot_table::ForwardingRule,
     time::Timestamp,
 };
@@ -54,7 +54,7 @@ use self::{
     imports::Imports,
     job::LiveJob,
     recovery::{Decision, ResumedDecision},
-    rollback::TermGap,
+    rollback::{LossReport, TermGap},
     slots::SlotChange,
 };
 pub use self::{
@@ -95,8 +95,11 @@ pub struct LedgerState {
     pub(crate) resumed_at: Timestamp,
     /// Each change of leader, from version 6 on.
     pub(crate) term_gaps: Vec<TermGap>,
-    /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`].
+    /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`] without an agent.
     pub(crate) lost_since: Option<Timestamp>,
+    pub(crate) loss_reports: BTreeMap<AgentId, LossReport>,
+    /// The jobs admitted by this time were live when the epoch began, and it has kept them.
+    pub(crate) kept_until: Option<Timestamp>,
     pub(crate) jobs: BTreeMap<JobKey, LiveJob>,
     pub(crate) cutoffs: BTreeSet<(Timestamp, JobKey)>,
     /// The newest token of each job that has been leased and has no result.
@@ -245,6 +248,23 @@ impl LedgerState {
         self.get_logged_facts()
     }
 
+    /// Like [`Self::list_imported_shards`], after the `commands` that follow this state, and then `record`.
+    pub(crate) fn replay_imports(
+        mut self,
+        commands: Vec<Command>,
+        record: &ClusterRecord,
+    ) -> BTreeSet<ShardId> {
+        for command in commands {
+            if let Command::Import(_) | Command::AbandonImport { .. } | Command::SetRecord(_) =
+                command
+            {
+                self.apply_command(command, &mut Vec::new());
+            }
+        }
+        self.discard_outdated_imports(record);
+        self.list_imported_shards().collect()
+    }
+
     fn apply_command(&mut self, command: Command, events: &mut Vec<Event>) -> CommandResult {
         match command {
             _ if self.is_sealed && exports::is_refused_when_sealed(&command) => CommandResult::Done,
@@ -373,20 +393,28 @@ impl LedgerState {
                 self.move_entries(first_sequence, entries, events);
                 CommandResult::Done
             }
-            Command::StartEpoch { recovery_id } => {
-                self.start_epoch(recovery_id, events);
+            Command::StartEpoch {
+                recovery_id,
+                keeps_live_jobs,
+            } => {
+                self.start_epoch(recovery_id, keeps_live_jobs, events);
                 CommandResult::Done
             }
             Command::RecordLostEntry {
                 bank,
+                agent_index,
                 time,
                 lost_since,
             } => {
-                self.record_lost_entry(bank, time, lost_since);
+                self.record_lost_entry(bank, agent_index, LossReport { time, lost_since });
+                CommandResult::Done
+            }
+            Command::WithdrawLostEntry(agent) => {
+                self.loss_reports.remove(&agent);
                 CommandResult::Done
             }
             Command::LoseFormerOutcomes { bank, time } => {
-                (self.banks.entry(bank).or_default()).lose_former_outcomes(time);
+                self.lose_former_outcomes(bank, time, events);
                 CommandResult::Done
             }
             Command::RecordForcedRecoveries(ids) => {

@@ -1,7 +1,9 @@
 //! The first entry of an epoch.
 //!
-//! Invariant: a job keeps its outcome only if no lost entry can have given it another. Every other job
-//! of the copy keeps its key, has no fee and no callback, and reads as lost.
+//! Invariant: a job keeps its outcome only if neither the founders' logs nor its bank's agents show that a lost entry
+//! can have given it another. Every other job of the copy keeps its key, has no fee and no callback, and reads as lost.
+
+use std::collections::BTreeMap;
 
 use bulwark_consensus::RecoveryMark;
 use bulwark_messages::ledger_api::JobState;
@@ -10,7 +12,7 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-use super::{Event, LedgerState, TerminalEntry, job::LiveJob};
+use super::{Event, JobKey, LedgerState, TerminalEntry, job::LiveJob};
 
 /// The first entry of an epoch has its copy's time. The second replaces this value with its own.
 const PENDING_TIME: Timestamp = Timestamp(u64::MAX);
@@ -56,11 +58,15 @@ impl LedgerState {
         if self.parameters.version >= 5 {
             self.uncertified_decisions.push_back(decision);
         }
+        let resumed = ResumedDecision {
+            admitted_at: job.admitted_at,
+            decision,
+        };
         if self.parameters.version >= 6 && job.admitted_at < self.resumed_at {
-            self.resumed_decisions.push_back(ResumedDecision {
-                admitted_at: job.admitted_at,
-                decision,
-            });
+            self.resumed_decisions.push_back(resumed);
+        }
+        if Some(job.admitted_at) <= self.kept_until {
+            (self.banks.entry(bank).or_default().former_decisions).push(resumed);
         }
     }
 
@@ -75,10 +81,15 @@ impl LedgerState {
             });
     }
 
-    pub(super) fn start_epoch(&mut self, recovery_id: u64, events: &mut Vec<Event>) {
-        // A lost entry may have decided any live job, and its bank may have that result.
-        self.provisional.clear();
-        for key in Vec::from_iter(self.jobs.keys().copied()) {
+    /// Ends the selected live jobs without an outcome.
+    pub(super) fn lose_live_jobs(
+        &mut self,
+        is_selected: impl Fn(JobKey, &LiveJob) -> bool,
+        events: &mut Vec<Event>,
+    ) {
+        (self.provisional).retain(|&(_, key)| !is_selected(key, &self.jobs[&key]));
+        let jobs = (self.jobs.iter()).filter(|&(&key, job)| is_selected(key, job));
+        for key in Vec::from_iter(jobs.map(|(&key, _)| key)) {
             let (job, decided_at) = (self.remove_job(key), self.time);
             self.append_terminal_entry(
                 job.build_record(JobState::Expired { decided_at }),
@@ -88,11 +99,30 @@ impl LedgerState {
             let bank = self.banks.entry(key.bank).or_default();
             bank.lose_outcome(bank.entry_count);
         }
+    }
+
+    /// With `keeps_live_jobs`, only a rolled-back disk can have hidden an entry. So a bank keeps its live jobs and
+    /// uncertified decisions until one of its agents names such an entry.
+    pub(super) fn start_epoch(
+        &mut self,
+        recovery_id: u64,
+        keeps_live_jobs: bool,
+        events: &mut Vec<Event>,
+    ) {
+        // Earlier versions cannot check a witness's entry.
+        let keeps_live_jobs = keeps_live_jobs && self.parameters.version >= 6;
+        let lost_times = BTreeMap::from_iter(
+            (self.list_banks()).filter_map(|bank| Some((bank, self.get_lost_entry_time(bank)?))),
+        );
+        let is_uncertain = |bank| !keeps_live_jobs || lost_times.contains_key(&bank);
+        // A lost entry may have decided any live job, and its bank may have that result.
+        self.lose_live_jobs(|key, _| is_uncertain(key.bank), events);
+        self.kept_until = (!self.jobs.is_empty()).then_some(self.time);
         // After a silent rollback, the shard has decided the jobs that were live a second time.
         for resumed in std::mem::take(&mut self.resumed_decisions) {
             let decision = resumed.decision;
             let bank = self.banks.entry(decision.bank).or_default();
-            if (bank.lost_entry_time).is_some_and(|time| time < decision.decided_at) {
+            if (lost_times.get(&decision.bank)).is_some_and(|&time| time < decision.decided_at) {
                 bank.lose_decision(decision);
             } else {
                 bank.former_decisions.push(resumed);
@@ -100,8 +130,21 @@ impl LedgerState {
         }
         // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
         for decision in std::mem::take(&mut self.uncertified_decisions) {
-            (self.banks.entry(decision.bank).or_default()).lose_decision(decision);
+            let bank = self.banks.entry(decision.bank).or_default();
+            if is_uncertain(decision.bank) {
+                bank.lose_decision(decision);
+            } else {
+                // It counts as live from the last certified entry until the epoch's second one.
+                bank.former_decisions.push(ResumedDecision {
+                    admitted_at: self.suspended_at,
+                    decision: Decision {
+                        decided_at: PENDING_TIME,
+                        ..decision
+                    },
+                });
+            }
         }
+        self.loss_reports.clear();
         for bank in self.banks.values_mut() {
             bank.lost_entry_time = None;
             bank.sibling_register.assume_lost_fences(recovery_id);
@@ -117,6 +160,9 @@ impl LedgerState {
     /// Applies the time of an epoch's second entry, which is the first that follows every lost one.
     pub(super) fn record_epoch_time(&mut self) {
         self.complete_since = self.time;
+        for resumed in (self.banks.values_mut()).flat_map(|bank| &mut bank.former_decisions) {
+            resumed.decision.decided_at = resumed.decision.decided_at.min(self.time);
+        }
         // A lost lease may have taken any block that the copy or a delayed report still offers.
         let term = self.get_min_coordinator_term();
         for group in self.groups.values_mut() {
@@ -134,11 +180,6 @@ impl LedgerState {
     pub fn is_lost(&self, entry: &TerminalEntry) -> bool {
         (self.find_bank(entry.record.header.submitter, entry.bank_sequence))
             .is_some_and(|bank| bank.lost_sequences.contains(&entry.bank_sequence))
-    }
-
-    /// Returns the time of the earliest lost entry that an agent of `bank` has reported in this epoch.
-    pub fn get_lost_entry_time(&self, bank: BankId) -> Option<Timestamp> {
-        self.banks.get(&bank)?.lost_entry_time
     }
 
     /// Applies a recovery in a log of 1ae7cd0, before its entry certifies or expires any job.

@@ -5,9 +5,12 @@
 //! Invariant: no entry of the log has a time strictly inside one of `term_gaps`. A rollback takes a
 //! restart and an election, so the times of the entries that it removes are in such a gap.
 
-use bulwark_types::{ids::BankId, time::Timestamp};
+use bulwark_types::{
+    ids::{AgentId, BankId, JobId},
+    time::Timestamp,
+};
 
-use super::LedgerState;
+use super::{Event, JobKey, LedgerState};
 use crate::command::Command;
 
 /// The interval between one leader's last entry and the next one's first.
@@ -17,6 +20,14 @@ pub(crate) struct TermGap {
     pub last_index: u64,
     pub start: Timestamp,
     pub end: Timestamp,
+}
+
+/// An agent's statement that it has seen an entry with `time`, which the log lacks.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct LossReport {
+    pub time: Timestamp,
+    /// The time of the log's last entry before the rollback.
+    pub lost_since: Timestamp,
 }
 
 impl LedgerState {
@@ -32,20 +43,71 @@ impl LedgerState {
         time > self.time || self.find_term_gap(time).is_some_and(is_inside)
     }
 
-    /// Returns whether [`Command::LoseFormerOutcomes`] with `bank` and `time` would have an effect.
-    pub fn has_former_outcomes(&self, bank: BankId, time: Timestamp) -> bool {
-        (self.banks.get(&bank)).is_some_and(|bank| {
-            bank.former_decisions
-                .iter()
-                .any(|resumed| resumed.was_live_at(time))
-        })
+    /// Returns whether `bank` has a live job that was admitted by `time`.
+    fn has_live_job_since(&self, bank: BankId, time: Timestamp) -> bool {
+        let job_id = JobId([0; 16]);
+        (self.jobs.range(JobKey { bank, job_id }..))
+            .take_while(|(key, _)| key.bank == bank)
+            .any(|(_, job)| job.admitted_at <= time)
     }
 
-    /// Returns the report that an agent of `bank` has seen an entry with `time`, which the log lacks.
+    /// Returns whether [`Command::LoseFormerOutcomes`] with `bank` and `time` would have an effect.
+    pub fn has_former_outcomes(&self, bank: BankId, time: Timestamp) -> bool {
+        let mut decisions = self
+            .banks
+            .get(&bank)
+            .into_iter()
+            .flat_map(|bank| &bank.former_decisions);
+        let kept_until =
+            (self.kept_until).filter(|until| self.time.get_ms_since(*until) <= self.max_timeout_ms);
+        decisions.any(|resumed| resumed.was_live_at(time))
+            || kept_until.is_some_and(|until| self.has_live_job_since(bank, time.min(until)))
+    }
+
+    pub(super) fn lose_former_outcomes(
+        &mut self,
+        bank: BankId,
+        time: Timestamp,
+        events: &mut Vec<Event>,
+    ) {
+        (self.banks.entry(bank).or_default()).lose_former_outcomes(time);
+        if let Some(limit) = self.kept_until.min(Some(time)) {
+            self.lose_live_jobs(
+                |key, job| key.bank == bank && job.admitted_at <= limit,
+                events,
+            );
+        }
+    }
+
+    /// Returns the time of the lost entry that `agent` reports.
+    pub fn get_reported_time(&self, agent: AgentId) -> Option<Timestamp> {
+        Some(self.loss_reports.get(&agent)?.time)
+    }
+
+    /// Returns the time of the earliest lost entry that an agent of `bank` reports.
+    pub fn get_lost_entry_time(&self, bank: BankId) -> Option<Timestamp> {
+        let reports = (self.loss_reports.iter()).filter(|(agent, _)| agent.bank == bank);
+        let released_time = self.banks.get(&bank).and_then(|bank| bank.lost_entry_time);
+        (reports.map(|(_, report)| report.time).chain(released_time)).min()
+    }
+
+    /// Iterates over the agents of `bank` whose reported entry can have decided a job that this log decides too.
+    pub fn list_disputing_agents(&self, bank: BankId) -> impl Iterator<Item = AgentId> {
+        let is_disputed = move |time| {
+            self.has_live_job_since(bank, time)
+                || (self.resumed_decisions.iter())
+                    .any(|resumed| resumed.decision.bank == bank && resumed.was_live_at(time))
+        };
+        (self.loss_reports.iter())
+            .filter(move |(agent, report)| agent.bank == bank && is_disputed(report.time))
+            .map(|(&agent, _)| agent)
+    }
+
+    /// Returns the report that `agent` has seen an entry with `time`, which the log lacks.
     /// `open_gap_start` is the time of the last entry, if the present leader has appended none yet.
     pub fn build_loss_report(
         &self,
-        bank: BankId,
+        agent: AgentId,
         time: Timestamp,
         open_gap_start: Option<Timestamp>,
     ) -> Command {
@@ -54,7 +116,8 @@ impl LedgerState {
             .or(self.term_gaps.last().map(|gap| gap.start));
         let lost_since = gap_start.map_or(time, |start| start.min(time));
         Command::RecordLostEntry {
-            bank,
+            bank: agent.bank,
+            agent_index: Some(agent.index),
             time,
             lost_since,
         }
@@ -63,22 +126,35 @@ impl LedgerState {
     pub(super) fn record_lost_entry(
         &mut self,
         bank: BankId,
-        time: Timestamp,
-        lost_since: Timestamp,
+        agent_index: Option<u8>,
+        report: LossReport,
     ) {
-        let lost_time = (self.banks.entry(bank).or_default().lost_entry_time).get_or_insert(time);
-        *lost_time = time.min(*lost_time);
-        self.lost_since = self.lost_since.into_iter().chain([lost_since]).min();
+        if let Some(index) = agent_index {
+            self.loss_reports.insert(AgentId { bank, index }, report);
+            return;
+        }
+        let lost_time =
+            (self.banks.entry(bank).or_default().lost_entry_time).get_or_insert(report.time);
+        *lost_time = report.time.min(*lost_time);
+        self.lost_since = self.lost_since.into_iter().chain([report.lost_since]).min();
     }
 
     /// Returns the time from which this epoch's log is reported to lack entries, after the `commands` that follow this state.
     pub fn find_rollback_time(&self, commands: &[Command]) -> Option<Timestamp> {
-        (commands.iter()).fold(self.lost_since, |earliest, command| match *command {
-            Command::RecordLostEntry { lost_since, .. } => {
-                earliest.into_iter().chain([lost_since]).min()
+        let mut state = Self {
+            lost_since: self.lost_since,
+            loss_reports: self.loss_reports.clone(),
+            ..Self::default()
+        };
+        for command in commands {
+            if let Command::RecordLostEntry { .. }
+            | Command::WithdrawLostEntry(_)
+            | Command::StartEpoch { .. } = command
+            {
+                state.apply_command(command.clone(), &mut Vec::new());
             }
-            Command::StartEpoch { .. } => None,
-            _ => earliest,
-        })
+        }
+        let times = state.loss_reports.values().map(|report| report.lost_since);
+        times.chain(state.lost_since).min()
     }
 }

@@ -180,7 +180,10 @@ fn recovery_loses_the_outcomes_of_leased_rows_and_admits_no_earlier_batch() {
     let lease = scenario.lease_rows(GROUPS[0], &rows[..2]);
     let earlier_request = scenario.build_request(GROUPS[0], &rows[2..]);
     scenario.complete_row(&lease, 0);
-    scenario.apply_command(Command::StartEpoch { recovery_id: 9 });
+    scenario.apply_command(Command::StartEpoch {
+        recovery_id: 9,
+        keeps_live_jobs: false,
+    });
 
     let (entries, state) = (scenario.list_terminal_entries(), &scenario.log.state);
     assert!(entries.len() == 2 && entries.iter().all(|entry| state.is_lost(entry)));

@@ -9,9 +9,8 @@ use bulwark_ledger::{
 };
 use bulwark_messages::ledger_api::{ExportPosition, FeeSums};
 use bulwark_types::{
-    ids::{Digest, ReplicaId, ShardId},
-    record::{Consent, LogPosition, Recovery, ShardCopy},
-    testing::{build_first_record, derive_tls_key, generate_topology, revise_record},
+    ids::ShardId,
+    testing::{build_first_record, end_epoch, generate_topology},
     time::Timestamp,
 };
 use rand::SeedableRng;
@@ -78,7 +77,13 @@ fn import_survives_repeated_pages_and_a_recovery_of_its_source() {
                 _ => None,
             }));
             if step == recovery_step {
-                (source.0).append_entry(1, &[Command::StartEpoch { recovery_id: 9 }]);
+                (source.0).append_entry(
+                    1,
+                    &[Command::StartEpoch {
+                        recovery_id: 9,
+                        keeps_live_jobs: false,
+                    }],
+                );
                 source.0.append_entry(1, &[]);
                 earlier_pages.clear();
             }
@@ -114,29 +119,8 @@ fn import_survives_repeated_pages_and_a_recovery_of_its_source() {
 /// Returns the command that logs a record in which `SOURCE` has epoch 1.
 fn build_recovery_command() -> Command {
     let first = build_first_record(&generate_topology(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).0);
-    let copy = ShardCopy {
-        cluster_id: first.cluster_id,
-        shard: SOURCE,
-        recovery_id: 0,
-        position: LogPosition::default(),
-        complete_before: Timestamp(0),
-        digest: Digest::default(),
-    };
-    let consents = [0, 1, 2].map(|replica| {
-        let key = derive_tls_key(ReplicaId {
-            shard: SOURCE,
-            replica,
-        });
-        Consent::sign(replica, 1, copy, &key).unwrap()
-    });
-    let recoveries = vec![Recovery {
-        revision: 2,
-        consents,
-    }];
     Command::SetRecord(Arc::new(LoggedRecord {
-        record: revise_record(&first, |next| {
-            next.recoveries = [(SOURCE, recoveries.clone())].into()
-        }),
+        record: end_epoch(&first, SOURCE),
         approved_revision: 0,
         asked_banks: Default::default(),
     }))
@@ -159,7 +143,13 @@ fn record_of_a_recovery_discards_the_former_epochs_pages_and_callbacks() {
         assert_eq!(heir.state.list_import_statuses().count(), 0);
         assert_eq!(heir.state.count_callbacks(), 0);
 
-        (source.0).append_entry(1, &[Command::StartEpoch { recovery_id: 9 }]);
+        (source.0).append_entry(
+            1,
+            &[Command::StartEpoch {
+                recovery_id: 9,
+                keeps_live_jobs: false,
+            }],
+        );
         source.0.append_entry(1, &[]);
         while let Some(page) = source.build_page(&heir) {
             heir.append_entry(1, &[page, build_recovery_command()]);

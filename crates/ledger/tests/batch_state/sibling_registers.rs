@@ -23,7 +23,10 @@ fn new_epoch_fences_each_sibling_for_every_key() {
             write,
         });
     }
-    scenario.apply_command(Command::StartEpoch { recovery_id: 9 });
+    scenario.apply_command(Command::StartEpoch {
+        recovery_id: 9,
+        keeps_live_jobs: false,
+    });
     let rows = scenario.log.state.get_sibling_register(BANK).rows;
     assert_eq!(rows[&0].modes[..3], [Attached, Fenced, Attached]);
     assert_eq!(rows[&1].modes[..3], [Fenced, Attached, Attached]);

@@ -3,8 +3,10 @@
 use std::{fs, path::Path};
 
 use bulwark_consensus::Role;
-use bulwark_messages::ledger_api::{BankResponse, GroupRequest, GroupResponse};
-use bulwark_types::time::Timestamp;
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
+};
+use bulwark_types::{ids::NodeId, testing::end_epoch, time::Timestamp};
 use futures::future::join_all;
 
 use crate::policies::restart_shard;
@@ -149,4 +151,24 @@ async fn a_restored_shard_admits_no_id_that_a_lost_job_may_have_had() {
     job.header.document_revision = 0;
     let cause = client.expect_rejection(job).await;
     assert!(cause.contains("a unique job_id"), "{cause}");
+}
+
+/// The replicas keep their majority if a founder is the replacement of one of them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_whose_record_has_ended_their_epoch_serve_nothing() {
+    let client = Client::create().await;
+    let (shard, records) = (&client.shard, &client.shard.records);
+    client.get_account().await;
+    (records.install_record(end_epoch(&records.get_record(), shard.id))).unwrap();
+    for replica in REPLICA_INDEXES.map(|index| shard.get_replica(index)) {
+        let request = LedgerRequest::Bank(records.get_id(), BankRequest::GetAccount);
+        let response = replica
+            .handle_request(NodeId::Agent(BANK.into()), request)
+            .await;
+        assert!(
+            matches!(response, LedgerResponse::NotLeader(None)),
+            "{response:?}"
+        );
+        assert!(replica.describe_ended_epoch().is_some());
+    }
 }

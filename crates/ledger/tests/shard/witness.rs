@@ -10,7 +10,11 @@ use bulwark_ledger::testing::{build_callback_poll, build_job_id};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, CommittedEntry, JobState, LedgerRequest, LedgerResponse,
 };
-use bulwark_types::{REPLICA_COUNT, ids::NodeId, time::Timestamp};
+use bulwark_types::{
+    REPLICA_COUNT,
+    ids::{AgentId, NodeId},
+    time::Timestamp,
+};
 use futures::future::join_all;
 
 use crate::support::{
@@ -136,4 +140,38 @@ async fn an_entry_after_the_last_applied_time_is_lost() {
         fetch_entry(&client, Some(CommittedEntry { time, ..kept })).await,
         None
     );
+}
+
+/// Job 0 is live across a restart. The first agent's entry is from before or after its admission.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sibling_gets_no_answer_while_a_report_disputes_an_outcome() {
+    let client = Client::create().await;
+    let shard = &client.shard;
+    shard.add_agent(BANK);
+    let call_as_sibling = async || {
+        let request =
+            LedgerRequest::Witnessed(Vec::new(), shard.records.get_id(), BankRequest::GetAccount);
+        let sibling = NodeId::Agent(AgentId {
+            bank: BANK,
+            index: 1,
+        });
+        matches!(
+            shard.send_request(sibling, request).await,
+            LedgerResponse::Witnessed(..)
+        )
+    };
+    let earlier_time = Timestamp(fetch_entry(&client, None).await.unwrap().time.0 - 1);
+    client.submit_job(0, 60_000).await;
+    let mut lost = fetch_entry(&client, None).await.unwrap();
+    lost.position.index += 1_000_000;
+    for (time, is_disputed) in [(earlier_time, false), (lost.time, true)] {
+        assert_eq!(
+            fetch_entry(&client, Some(CommittedEntry { time, ..lost })).await,
+            None
+        );
+        assert_eq!(call_as_sibling().await, !is_disputed);
+        // Its operator has deleted the first agent's file.
+        assert!(fetch_entry(&client, None).await.is_some());
+        assert!(call_as_sibling().await);
+    }
 }

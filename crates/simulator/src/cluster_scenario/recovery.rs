@@ -77,7 +77,7 @@ impl<'a> Operators<'a> {
             .describe_copy(&disk, digest)
             .await;
         let copy = copy.expect("a voter's disk is readable");
-        self.backups.lock().push((copy, image));
+        self.backups.lock().push((copy.clone(), image));
         copy
     }
 
@@ -138,9 +138,11 @@ impl<'a> Operators<'a> {
         }
         (copies.into_iter().max_by_key(|copy| copy.position)).unwrap_or_else(|| {
             let record = self.cluster.get_newest_record();
-            let mut copies = Vec::from_iter(self.backups.lock().iter().map(|backup| backup.0));
+            let mut copies =
+                Vec::from_iter(self.backups.lock().iter().map(|backup| backup.0.clone()));
             copies.retain(|copy| record.check_copy(world.shard, copy).is_ok());
-            random.pick_from(&copies)
+            let indexes = Vec::from_iter(0..copies.len());
+            copies.swap_remove(random.pick_from(&indexes))
         })
     }
 
@@ -162,7 +164,7 @@ impl<'a> Operators<'a> {
             );
             let consent = self
                 .build_epochs(&record)
-                .leave_epoch(disk, replica, copy, &keys)
+                .leave_epoch(disk, replica, &copy, Default::default(), &keys)
                 .await;
             consents.push(consent.expect("no founder has a longer log"));
         }

@@ -45,7 +45,7 @@ impl std::fmt::Display for LogPosition {
 }
 
 /// Names a backup.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShardCopy {
     /// The cluster of the copied replica.
@@ -60,6 +60,25 @@ pub struct ShardCopy {
     pub complete_before: Timestamp,
     /// The hash of the copy's files.
     pub digest: Digest,
+    /// The longest intervals between two leaders' entries. An entry with a time inside one was lost in a rollback.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub term_gaps: Vec<(Timestamp, Timestamp)>,
+}
+
+/// What a [`Consent`] says about the loss, besides its copy.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConsentDetails {
+    /// Whether the replica's log was undamaged, so that the copy has each committed entry that it acknowledged.
+    pub has_intact_log: bool,
+    /// The removed shards whose import the copy lacks, and whose jobs the operator gives up.
+    pub abandoned_shards: BTreeSet<ShardId>,
+}
+
+impl ConsentDetails {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// An operator's statement that its replica has left the epoch before `epoch`, signed with the replica's TLS key.
@@ -72,6 +91,9 @@ pub struct Consent {
     pub epoch: u32,
     /// The only copy from which it may start.
     pub copy: ShardCopy,
+    /// Absent up to release 28eb9ef9.
+    #[serde(default, skip_serializing_if = "ConsentDetails::is_default")]
+    pub details: ConsentDetails,
     /// The replica's TLS key.
     pub key: PublicKey,
     /// In hexadecimal.
@@ -126,9 +148,23 @@ pub enum RecoveryError {
     UnknownEpoch(u32),
 }
 
-fn build_message(replica: u8, epoch: u32, copy: &ShardCopy) -> Vec<u8> {
-    let statement = serde_json::to_vec(&(replica, epoch, copy));
+fn build_message(replica: u8, epoch: u32, copy: &ShardCopy, details: &ConsentDetails) -> Vec<u8> {
+    let statement = match details.is_default() {
+        true => serde_json::to_vec(&(replica, epoch, copy)),
+        false => serde_json::to_vec(&(replica, epoch, copy, details)),
+    };
     [CONSENT_LABEL, &statement.expect("a copy has a JSON form")].concat()
+}
+
+impl ShardCopy {
+    /// Returns whether this copy continues the log of `other` within one epoch.
+    fn descends_from(&self, other: &Self) -> bool {
+        let (position, end, time) = (other.position, self.position, other.complete_before);
+        position.epoch == end.epoch
+            && position.term <= end.term
+            && position.index <= end.index
+            && !(self.term_gaps.iter()).any(|&(start, end)| start < time && time < end)
+    }
 }
 
 impl Consent {
@@ -137,16 +173,19 @@ impl Consent {
         replica: u8,
         epoch: u32,
         copy: ShardCopy,
+        details: ConsentDetails,
         tls_key: &[u8],
     ) -> Result<Self, aws_lc_rs::error::KeyRejected> {
         let pair = Ed25519KeyPair::from_pkcs8(tls_key)?;
         let key = pair.public_key().as_ref().try_into();
+        let signature = pair.sign(&build_message(replica, epoch, &copy, &details));
         Ok(Self {
             replica,
             epoch,
             copy,
+            details,
             key: PublicKey(key.expect("an Ed25519 key has 32 bytes")),
-            signature: hex::encode(pair.sign(&build_message(replica, epoch, &copy))),
+            signature: hex::encode(signature),
         })
     }
 
@@ -160,7 +199,7 @@ impl Consent {
         let (shard, replica) = (self.copy.shard, self.replica);
         let node = NodeId::Ledger(ReplicaId { shard, replica });
         let signature = hex::decode(&self.signature).unwrap_or_default();
-        let message = build_message(replica, self.epoch, &self.copy);
+        let message = build_message(replica, self.epoch, &self.copy, &self.details);
         ((topology.list_tls_key_digests(node)).any(|digest| digest == self.compute_key_digest())
             && is_valid_signature(&self.key, &message, &signature))
         .then_some(())
@@ -200,6 +239,16 @@ impl Recovery {
         &self.consents[0].copy
     }
 
+    /// Returns whether the copy has every committed entry, unless a disk was rolled back. Each quorum had a founder.
+    pub fn keeps_live_jobs(&self) -> bool {
+        (self.consents.iter()).all(|consent| consent.details.has_intact_log)
+    }
+
+    /// Returns whether all founders have given up the jobs of the removed shard `origin`.
+    pub fn abandons_shard(&self, origin: ShardId) -> bool {
+        (self.consents.iter()).all(|consent| consent.details.abandoned_shards.contains(&origin))
+    }
+
     /// Returns the indexes of the founders.
     pub fn list_founders(&self) -> [u8; FOUNDER_COUNT] {
         self.consents.each_ref().map(|consent| consent.replica)
@@ -220,7 +269,17 @@ impl ClusterRecord {
     /// Returns a hash of `epoch` of `shard` and of its copy, or 0 if that epoch has no recovery.
     pub fn get_recovery_id(&self, shard: ShardId, epoch: u32) -> u64 {
         self.find_recovery(shard, epoch).map_or(0, |recovery| {
-            let digest = compute_sha256(&build_message(u8::MAX, epoch, recovery.get_copy()));
+            // The epoch's first entry depends on both.
+            let details = ConsentDetails {
+                has_intact_log: recovery.keeps_live_jobs(),
+                ..ConsentDetails::default()
+            };
+            let digest = compute_sha256(&build_message(
+                u8::MAX,
+                epoch,
+                recovery.get_copy(),
+                &details,
+            ));
             // Tools that read JSON numbers as floating-point keep 53 bits.
             u64::from_be_bytes(std::array::from_fn(|index| digest.0[index])) >> 11
         })
@@ -235,24 +294,19 @@ impl ClusterRecord {
         if position.epoch > epoch {
             return Err(RecoveryError::UnknownEpoch(position.epoch));
         }
-        // Each epoch of the present timeline ends where the copy of the next one does.
-        let present_end = LogPosition {
-            epoch,
-            term: u64::MAX,
-            index: u64::MAX,
-        };
-        let mut ends = std::iter::successors(Some(present_end), |end| {
-            let previous = self.find_recovery(shard, end.epoch)?.get_copy().position;
-            (previous.epoch < end.epoch).then_some(previous)
+        // Each former epoch of the present timeline ends where the copy of the next one does.
+        let find_source = |epoch| Some(self.find_recovery(shard, epoch)?.get_copy());
+        let mut ends = std::iter::successors(find_source(epoch), |end| {
+            find_source(end.position.epoch)
+                .filter(|source| source.position.epoch < end.position.epoch)
         });
         let mut adopted_recoveries = self.adopted_recoveries.get(&shard).into_iter().flatten();
         let is_on_timeline = copy.recovery_id == self.get_recovery_id(shard, position.epoch)
             && !adopted_recoveries.any(|recovery| recovery.has_abandoned(position))
-            && ends.any(|end| {
-                position.epoch == end.epoch
-                    && position.term <= end.term
-                    && position.index <= end.index
-            });
+            && (position.epoch == epoch
+                || ends.any(|end| {
+                    end.digest == copy.digest && end.position == position || end.descends_from(copy)
+                }));
         (is_on_timeline.then_some(())).ok_or(RecoveryError::AbandonedTimeline(position))
     }
 
@@ -317,16 +371,17 @@ mod tests {
             position: LogPosition { epoch, term, index },
             complete_before: Timestamp(0),
             digest: Digest([index as u8; 32]),
+            term_gaps: Vec::new(),
         }
     }
 
-    fn sign_consents(epoch: u32, copy: ShardCopy) -> [Consent; 3] {
+    fn sign_consents(epoch: u32, copy: &ShardCopy) -> [Consent; 3] {
         [4, 0, 2].map(|replica| {
             let key = derive_tls_key(ReplicaId {
                 shard: SHARD,
                 replica,
             });
-            Consent::sign(replica, epoch, copy, &key).unwrap()
+            Consent::sign(replica, epoch, copy.clone(), Default::default(), &key).unwrap()
         })
     }
 
@@ -336,13 +391,13 @@ mod tests {
         let [copy, other_copy] = [9, 8].map(|index| build_copy(&record, (0, 5, index)));
         let foreign_copy = ShardCopy {
             cluster_id: ClusterId([9; 16]),
-            ..copy
+            ..copy.clone()
         };
-        let [first, second, third] = sign_consents(1, copy);
+        let [first, second, third] = sign_consents(1, &copy);
         for (last, expected) in [
             (first.clone(), "2 of the shard's replicas"),
-            (sign_consents(1, other_copy)[2].clone(), "different copies"),
-            (sign_consents(2, copy)[2].clone(), "is for epoch 2"),
+            (sign_consents(1, &other_copy)[2].clone(), "different copies"),
+            (sign_consents(2, &copy)[2].clone(), "is for epoch 2"),
             (
                 Consent {
                     replica: 1,
@@ -352,8 +407,18 @@ mod tests {
             ),
             (
                 Consent {
-                    copy,
-                    ..sign_consents(1, other_copy)[2].clone()
+                    copy: copy.clone(),
+                    ..sign_consents(1, &other_copy)[2].clone()
+                },
+                "is not signed",
+            ),
+            (
+                Consent {
+                    details: ConsentDetails {
+                        has_intact_log: true,
+                        ..Default::default()
+                    },
+                    ..third.clone()
                 },
                 "is not signed",
             ),
@@ -374,7 +439,7 @@ mod tests {
             );
             assert_eq!(forged.verify_recovery(SHARD, &topology), Err(error));
         }
-        let result = record.declare_recovery(SHARD, &sign_consents(1, foreign_copy), &topology);
+        let result = record.declare_recovery(SHARD, &sign_consents(1, &foreign_copy), &topology);
         assert!(matches!(result, Err(RecoveryError::ForeignCopy(..))));
         let consents = [first.clone(), first, second, third];
         record
@@ -410,12 +475,36 @@ mod tests {
             ((0, 5, 100), false),
         ] {
             let epoch = record.get_epoch(SHARD) + 1;
-            let consents = sign_consents(epoch, build_copy(&record, position));
+            let consents = sign_consents(epoch, &build_copy(&record, position));
             let result = record.declare_recovery(SHARD, &consents, &topology);
             assert_eq!(result.is_ok(), is_expected, "{position:?}: {result:?}");
             assert_eq!(
                 recovery_ids.insert(record.get_recovery_id(SHARD, epoch)),
                 is_expected
+            );
+        }
+    }
+
+    #[test]
+    fn a_copy_with_entries_that_a_rollback_has_lost_is_refused() {
+        let (mut record, topology) = build_cluster();
+        let rolled_back_copy = ShardCopy {
+            term_gaps: vec![(Timestamp(1000), Timestamp(9000))],
+            ..build_copy(&record, (0, 9, 100))
+        };
+        let consents = sign_consents(1, &rolled_back_copy);
+        record
+            .declare_recovery(SHARD, &consents, &topology)
+            .unwrap();
+        for (time, is_expected) in [(1000, true), (1001, false), (8999, false), (9000, true)] {
+            let copy = ShardCopy {
+                complete_before: Timestamp(time),
+                ..build_copy(&record, (0, 5, 50))
+            };
+            assert_eq!(
+                record.check_copy(SHARD, &copy).is_ok(),
+                is_expected,
+                "{time}"
             );
         }
     }

@@ -17,6 +17,9 @@ pub struct Retirement {
     pub heir: ShardId,
     /// The first revision whose topology lacks the shard.
     pub removed_in: Option<u64>,
+    /// Whether the removal followed a complete import. Its installation then gives up no job.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_imported: bool,
 }
 
 impl ClusterRecord {
@@ -37,6 +40,22 @@ impl ClusterRecord {
             true => self.retirements[&holder].heir,
             false => holder,
         })
+    }
+
+    /// Iterates over the removed shards that `heir` answers for.
+    pub fn list_held_shards(&self, heir: ShardId) -> impl Iterator<Item = ShardId> {
+        (self.list_removed_shards()).filter(move |&origin| self.find_holder(origin) == heir)
+    }
+
+    /// Returns the shard that exports the jobs of the removed shard `origin` to their holder, and its retirement.
+    pub fn find_last_removal(&self, origin: ShardId) -> Option<(ShardId, Retirement)> {
+        let find_retirement = |shard| Some((shard, *self.retirements.get(&shard)?));
+        std::iter::successors(find_retirement(origin), |(_, last)| {
+            find_retirement(last.heir)
+        })
+        .take(self.retirements.len())
+        .take_while(|(_, retirement)| retirement.removed_in.is_some())
+        .last()
     }
 
     /// Returns the shards that own or have owned keys, and are not removed.

@@ -211,7 +211,7 @@ impl Shard {
             );
             consents.push(
                 epochs
-                    .leave_epoch(&disk, replica, copy, &keys)
+                    .leave_epoch(&disk, replica, &copy, Default::default(), &keys)
                     .await
                     .expect("a consent"),
             );

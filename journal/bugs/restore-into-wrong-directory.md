@@ -1,0 +1,13 @@
+# DEPLOY11: `inspect` and `restore` succeeded on the wrong directory
+
+**Found by** an independent model tester.
+
+**Symptom.** Under the shipped systemd unit, the runbook's `inspect` called three intact replicas empty, and `restore` filled a new directory beside `node.toml`.
+
+**Cause.** The unit passes `--data-directory`, and only `consent` refused a directory that does not exist.
+
+**Fix.** `inspect`, `consent` and `restore` share that check, and the runbook names the option. A founder's `restore` also needs [the directory of its consent](repeated-restore-restarts-epoch.md).
+
+**Test.** `each_consent_permits_one_restore_in_its_own_directory`.
+
+**Cost.** The operator of a lost disk creates the empty directory first.
