@@ -19,6 +19,8 @@ It needed a second version of six stored types. It had one known gap: a sole age
 
 ## What is built
 
+[The order of a hold's changes](hold-changes.md) has what was added after the first release.
+
 **The shards always have every admitted claim, and an agent's file is a cache.** That removes the exchange of logs between siblings: a sibling gets a plain "store this" call, and
 whatever it misses, it reads from the shards when it joins. The journal is untouched. The argument is at the top of `crates/holds/src/membership.rs`.
 

@@ -8,6 +8,7 @@ from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any
 
+import httpx
 import pytest
 from auditor import Auditor, Json
 from support import (
@@ -296,3 +297,24 @@ def test_joint_hold_counts_for_each_applicant_until_it_is_deleted(
     assert run_request(rival, borrower_id=second_id, application=NEW_MORTGAGE).verdict == APPROVED
     with pytest.raises(InvalidArgumentError):
         lender.client.delete_hold("..")
+
+
+def test_delayed_copy_of_a_deletion_leaves_the_next_hold(
+    bank: Bank, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    requests, send_request = [], httpx.Client.send
+
+    def record_request(client: httpx.Client, request: httpx.Request, **options: Any) -> Any:
+        requests.append(request)
+        return send_request(client, request, **options)
+
+    hold = HoldRequest(id=generate_id(), ttl_seconds=600)
+    request = {"borrower_id": generate_id(), "application": NEW_MORTGAGE, "hold": hold}
+    assert run_request(bank, **request).verdict == APPROVED
+    with monkeypatch.context() as patch:
+        patch.setattr(httpx.Client, "send", record_request)
+        bank.client.delete_hold(hold.id)
+    assert run_request(bank, **request).verdict == APPROVED
+    assert bank.http.send(requests[-1]).json()["code"] == "hold_changed"
+    assert bank.client.find_hold(hold.id) is not None
+    bank.client.delete_hold(hold.id)

@@ -75,7 +75,7 @@ impl Agent {
         let bank = id.bank;
         let topology = context.topology.borrow().clone();
         let secret = context.root_secret.borrow().clone();
-        let hold_path = context.config.data_directory.join("holds");
+        let hold_path = context.config.data_directory.join(bulwark_holds::FILE_NAME);
         Self {
             id,
             bank,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bulwark_contributor::{GroupReaders, Host, JournalUnavailable, Positions, Refusal};
+use bulwark_holds::BookedLoans;
 use bulwark_journal::{Files, Journal, JournalError};
 use bulwark_messages::{
     batch_api::PositionRequest,
@@ -117,12 +118,17 @@ impl Host for Agent {
         let applicants = Vec::from_iter(rows.iter().map(|row| Vec::from_iter(row.applicants)));
         let lookup_request = LookupRequest {
             applicants: &Vec::from_iter(applicants.iter().map(Vec::as_slice)),
-            funded_loans: &Vec::from_iter(claims.list_fundings().map(build_funded_loan)),
+            funded_loans: &Vec::from_iter(claims.list_loans().map(build_funded_loan)),
         };
         let (mut lookup, book_claim) = (self.read_joint_book(lookup_request, id.shard).await)
             .map_err(|error| core.log_error(&error, error.get_refusal()))?;
         let hold_epoch = claims.epoch;
-        for (index, amounts) in claims.list_amounts(&lookup.is_booked) {
+        let book = BookedLoans {
+            is_booked: lookup.is_booked,
+            // A book with the rows of a later one is that one.
+            as_of: book_claim.map(|claim| claim.as_of).or(lookup.as_of),
+        };
+        for (index, amounts) in claims.list_amounts(&book) {
             lookup.positions[index].add_amounts(amounts);
         }
         Ok(Positions {

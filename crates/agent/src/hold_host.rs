@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_holds::{FileWrite, Funding, Host, JobOutcome, timing::REPLICATION_TIMEOUT};
+use bulwark_holds::{BookedLoans, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT};
 use bulwark_messages::{agent_api::AgentRequest, document::JobDocument};
 use bulwark_positions::{FundedLoan, LookupRequest};
 use bulwark_storage::replace_private_file;
@@ -24,10 +24,14 @@ use rand::CryptoRng;
 
 use crate::{agent::Agent, ledger::LedgerError};
 
-pub fn build_funded_loan(funding: &Funding) -> FundedLoan<'_> {
+/// Why a bank that no check asks can neither place nor fund a hold.
+pub const INQUIRY_ONLY_CAUSE: &str = "needs a bank that contributes, and this one is inquiry-only";
+
+pub fn build_funded_loan(loan: &bulwark_holds::FundedLoan) -> FundedLoan<'_> {
     FundedLoan {
-        loan_id: &funding.loan_id,
-        funded_at: funding.funded_at,
+        loan_id: &loan.funding.loan_id,
+        borrower_ids: &loan.borrower_ids,
+        funded_at: loan.funding.funded_at,
     }
 }
 
@@ -126,9 +130,8 @@ impl Host for Agent {
         wire::decode(&call.await.ok()?).ok()
     }
 
-    async fn find_booked_loans(&self, fundings: &[&Funding]) -> Option<Vec<bool>> {
-        let funded_loans =
-            Vec::from_iter(fundings.iter().map(|funding| build_funded_loan(funding)));
+    async fn find_booked_loans(&self, loans: &[bulwark_holds::FundedLoan]) -> Option<BookedLoans> {
+        let funded_loans = Vec::from_iter(loans.iter().map(build_funded_loan));
         let request = LookupRequest {
             applicants: &[],
             funded_loans: &funded_loans,
@@ -143,7 +146,10 @@ impl Host for Agent {
         lookup
             .version
             .is_none_or(is_exclusive)
-            .then_some(lookup.is_booked)
+            .then_some(BookedLoans {
+                is_booked: lookup.is_booked,
+                as_of: lookup.as_of,
+            })
     }
 
     async fn write_file(&self, write: FileWrite) -> io::Result<()> {

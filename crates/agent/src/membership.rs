@@ -48,8 +48,8 @@ fn list_awaited_processes(agent: &Agent) -> Vec<NodeId> {
 pub fn describe_membership_fault(agent: &Agent, has_book: bool) -> Option<String> {
     match agent.get_record().get_role(agent.bank) {
         MemberRole::Lender => None,
-        MemberRole::InquiryOnly(_) => has_book.then(|| {
-            "this bank has a book, and no check asks it while it is inquiry-only; have the authority activate it as a lender".into()
+        MemberRole::InquiryOnly(_) => (has_book || agent.holds.has_holds(agent)).then(|| {
+            "this bank has a book or a hold, and no check asks it while it is inquiry-only; have the authority activate it as a lender".into()
         }),
         MemberRole::Inactive => {
             let awaited = list_awaited_processes(agent);

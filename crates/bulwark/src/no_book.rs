@@ -1,11 +1,16 @@
 //! `bulwark declare-no-book`: the statement on which a bank becomes an inquiry-only member.
 
-use std::path::PathBuf;
+use std::{fs, path::PathBuf, time::SystemTime};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bulwark_deploy::{ProcessDirectory, files};
+use bulwark_holds::{FILE_NAME, count_file_holds};
 use bulwark_node::{ConfigFile, agent_config::PositionSourceConfig};
-use bulwark_types::{config::ROOT_SECRET_FILE, ids::NodeId, record::NoBookStatement};
+use bulwark_types::{
+    config::ROOT_SECRET_FILE,
+    ids::NodeId,
+    record::{MemberRole, NoBookStatement},
+};
 
 #[derive(clap::Args)]
 pub struct NoBookArguments {
@@ -33,6 +38,18 @@ pub fn print_statement(arguments: NoBookArguments) -> anyhow::Result<()> {
     let mut secret = files::read_root_secret(&config.identity_directory.join(ROOT_SECRET_FILE))?;
     topology.activate_root_secret(id.bank, &mut secret);
     let record = bulwark_node::load_records(&config)?.get_record();
+    if *record.get_role(id.bank) == MemberRole::Lender {
+        let hold_path = config.data_directory.join(FILE_NAME);
+        let content = fs::read(&hold_path).unwrap_or_default();
+        let hold_count = count_file_holds(&secret, &content, SystemTime::now().into()).with_context(|| {
+            format!("{} does not show the bank's holds; start this agent, and wait until it is ready", hold_path.display())
+        })?;
+        ensure!(
+            hold_count == 0,
+            "{} has {hold_count} holds, which checks would no longer count; expected none in GET /v1/holds",
+            id.bank
+        );
+    }
     let statement = NoBookStatement::sign(&record, id.bank, &secret);
     println!("{}", serde_json::to_string_pretty(&statement)?);
     Ok(())

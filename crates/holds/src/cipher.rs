@@ -12,9 +12,9 @@ use crate::{
     timing::DAY_MS,
 };
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// A claim with IDs of usual lengths takes one block.
-const PADDING_BLOCK_BYTES: usize = 128;
+const PADDING_BLOCK_BYTES: usize = 160;
 
 pub type KeyNonce = [u8; 16];
 
@@ -38,27 +38,31 @@ pub fn encrypt_value(secret: &RootSecret, nonce: KeyNonce, value: &impl Serializ
     [&nonce[..], &buffer, tag.as_ref()].concat()
 }
 
-/// Returns `None` unless a version of `secret` has encrypted `bytes` in this format.
-pub fn decrypt_value<T: DeserializeOwned>(secret: &RootSecret, bytes: &[u8]) -> Option<T> {
+/// Returns `None` unless a version of `secret` has encrypted `bytes` in this format, or as `V1` in format version 1.
+pub fn decrypt_value<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
+    secret: &RootSecret,
+    bytes: &[u8],
+) -> Option<T> {
     let (nonce, ciphertext) = bytes.split_first_chunk()?;
     list_ciphers(secret, nonce).find_map(|cipher| {
         let mut buffer = Zeroizing::new(ciphertext.to_vec());
         let plaintext =
             (cipher.open_in_place(build_zero_nonce(), Aad::empty(), &mut buffer)).ok()?;
-        postcard::from_bytes(plaintext.strip_prefix(&[FORMAT_VERSION])?).ok()
+        match plaintext.split_first()? {
+            (&FORMAT_VERSION, value) => postcard::from_bytes(value).ok(),
+            (1, value) => postcard::from_bytes(value).ok().map(V1::into),
+            _ => None,
+        }
     })
 }
 
 /// Returns the entry of `claim` as its state has it: a copy, the admitted claim or a change. No key or time links
 /// a change to the other two.
 pub fn build_entry(secret: &RootSecret, claim: &Claim, rng: &mut impl CryptoRng) -> HoldEntry {
-    let round_up = |time: Timestamp| Timestamp(time.0.next_multiple_of(DAY_MS));
-    let (version, expires_at) = match &claim.state {
-        ClaimState::Deleted => (1, round_up(claim.get_removal_time())),
-        ClaimState::Funded(funding) => (2 + funding.funded_at.0, NEVER),
-        ClaimState::Closed(_) => (u64::MAX, round_up(claim.get_removal_time())),
-        ClaimState::Withdrawn => (1, claim.get_removal_time()),
-        _ => (0, claim.get_removal_time()),
+    let (version, expires_at) = match (&claim.state, claim.get_removal_time()) {
+        (ClaimState::Withdrawn, time) => (1, time),
+        (_, time) if time == NEVER || !claim.is_changed() => (claim.version, time),
+        (_, time) => (claim.version, Timestamp(time.0.next_multiple_of(DAY_MS))),
     };
     let is_copy = matches!(claim.state, ClaimState::Submitted | ClaimState::Withdrawn);
     let name = wire::encode(&(claim.id, claim.is_changed(), is_copy));

@@ -1,19 +1,29 @@
 //! One submission's part of a hold. The order of the fields and variants is the stored format.
 //!
-//! Invariant: a claim's state changes only to a later one, and its `copy_shard` only to `None`.
-//! So copies merge in any order.
+//! Invariant: a claim changes only to a higher version, or to a later state of its version, and its `copy_shard`
+//! only to `None`. So copies merge in any order.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bulwark_types::{
     ids::{JobId, ShardId},
     time::Timestamp,
+    wire,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::timing::{CLOSED_RETENTION_MS, REMOVAL_DELAY_MS};
+use crate::{
+    applicant::Applicant,
+    timing::{CLOSED_RETENTION_MS, REMOVAL_DELAY_MS},
+};
 
 pub(crate) const NEVER: Timestamp = Timestamp(u64::MAX);
+
+/// The versions of one decision: a deletion, a funding, that funding's booking, and the confirmation of a closure.
+const VERSIONS_PER_DECISION: u64 = 4;
+/// Further decisions within one generation of the register take the versions of later generations.
+const DECISIONS_PER_GENERATION: u64 = 64;
 
 /// Cents, in the order of a position's amounts.
 pub type Amounts = [u64; 3];
@@ -34,7 +44,24 @@ pub struct Funding {
     pub loan_id: String,
 }
 
-/// In the order in which one state replaces another.
+/// The first book that has had a funded claim's loan.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Booking {
+    /// The claim still counts beside an earlier book that lacks the loan.
+    pub as_of: Timestamp,
+    pub funding: Funding,
+}
+
+/// The end of a funded claim.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Closure {
+    /// The ledger time at which every agent and shard had the closure.
+    pub confirmed_at: Option<Timestamp>,
+    /// `None` after a deletion.
+    pub booking: Option<Booking>,
+}
+
+/// In the order in which one state replaces another with the same version.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ClaimState {
     /// Its job may be admitted.
@@ -50,16 +77,32 @@ pub(crate) enum ClaimState {
     Declined,
     Deleted,
     Funded(Funding),
-    /// It was funded, and has been booked or deleted at this time.
-    Closed(Timestamp),
+    Closed(Closure),
+}
+
+/// Gives each amount eight bytes, so that the length of a ciphertext does not depend on them.
+mod fixed_width {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Amounts;
+
+    pub fn serialize<S: Serializer>(amounts: &Amounts, serializer: S) -> Result<S::Ok, S::Error> {
+        amounts.map(u64::to_le_bytes).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Amounts, D::Error> {
+        Ok(<[[u8; 8]; 3]>::deserialize(deserializer)?.map(u64::from_le_bytes))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub id: ClaimId,
+    /// Equal for all submissions of one idempotency key and body.
+    pub request_id: Option<u64>,
     pub hold_id: String,
-    /// As they were submitted.
-    pub borrower_ids: Vec<String>,
+    pub applicants: Vec<Applicant>,
+    #[serde(with = "fixed_width")]
     pub amounts: Amounts,
     pub shard: ShardId,
     /// Only this history of `shard` admits the claim.
@@ -68,15 +111,51 @@ pub(crate) struct Claim {
     pub copy_shard: Option<ShardId>,
     pub deadline: Timestamp,
     pub expires_at: Timestamp,
+    /// Orders the changes. It is 0 while the state follows from the job.
+    pub version: u64,
     pub state: ClaimState,
 }
 
 impl Claim {
-    pub fn with_state(&self, state: ClaimState) -> Arc<Self> {
+    fn with_version(&self, version: u64, state: ClaimState) -> Arc<Self> {
         Arc::new(Self {
+            version,
             state,
             ..self.clone()
         })
+    }
+
+    /// Returns the claim in a `state` that follows from its job.
+    pub fn with_state(&self, state: ClaimState) -> Arc<Self> {
+        self.with_version(0, state)
+    }
+
+    /// Returns the claim in a `state` that a request has decided, at an agent whose register has `generation`.
+    pub fn with_change(&self, state: ClaimState, generation: u64) -> Arc<Self> {
+        let number = (generation.saturating_mul(DECISIONS_PER_GENERATION))
+            .max(self.version / VERSIONS_PER_DECISION + 1);
+        let offset = u64::from(state != ClaimState::Deleted);
+        let version = number.saturating_mul(VERSIONS_PER_DECISION);
+        self.with_version(version.saturating_add(offset), state)
+    }
+
+    /// Returns the claim in a `state` that replaces its present one, and no later decision.
+    pub fn with_successor(&self, state: ClaimState) -> Arc<Self> {
+        self.with_version(self.version.saturating_add(1), state)
+    }
+
+    /// Returns whether this copy of a claim replaces `other`.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        (self.version, &self.state) > (other.version, &other.state)
+    }
+
+    /// Returns whether `other` adds nothing to a hold with this claim.
+    pub fn covers_claim(&self, other: &Self) -> bool {
+        let has_applicant = |other: &Applicant| {
+            (self.applicants.iter()).any(|own| own.submitted == other.submitted)
+        };
+        other.applicants.iter().all(has_applicant)
+            && (self.amounts.iter().zip(other.amounts)).all(|(&own, other)| own >= other)
     }
 
     pub fn without_copy_shard(&self) -> Arc<Self> {
@@ -113,12 +192,36 @@ impl Claim {
         }
     }
 
+    pub fn get_booking(&self) -> Option<&Booking> {
+        match &self.state {
+            ClaimState::Closed(closure) => closure.booking.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Returns the funding of a claim that is funded or booked.
+    pub fn get_last_funding(&self) -> Option<&Funding> {
+        (self.get_funding()).or(self.get_booking().map(|booking| &booking.funding))
+    }
+
+    /// Returns whether any book can make the claim count.
+    pub fn is_countable(&self) -> bool {
+        !self.is_released() || self.get_booking().is_some()
+    }
+
+    pub fn is_unconfirmed_closure(&self) -> bool {
+        matches!(&self.state, ClaimState::Closed(closure) if closure.confirmed_at.is_none())
+    }
+
     /// Returns the ledger time after which no copy in an earlier state counts or arrives.
     pub fn get_removal_time(&self) -> Timestamp {
         let time = match self.state {
             ClaimState::Withdrawn => self.deadline,
-            ClaimState::Funded(_) => return NEVER,
-            ClaimState::Closed(time) => self.expires_at.max(time.add_ms(CLOSED_RETENTION_MS)),
+            ClaimState::Closed(Closure {
+                confirmed_at: Some(time),
+                ..
+            }) => self.expires_at.max(time.add_ms(CLOSED_RETENTION_MS)),
+            ClaimState::Funded(_) | ClaimState::Closed(_) => return NEVER,
             _ => self.expires_at,
         };
         time.add_ms(REMOVAL_DELAY_MS)
@@ -151,6 +254,15 @@ pub struct Hold {
     pub expires_at: Option<Timestamp>,
     /// The jobs of the claims, by their deadlines.
     pub job_ids: Vec<JobId>,
+    /// Changes whenever a claim is added, changed or released.
+    pub revision: String,
+}
+
+/// Returns the revision of a hold with the active `claims`.
+pub(crate) fn compute_revision(claims: &[Arc<Claim>]) -> String {
+    let versions = BTreeSet::from_iter(claims.iter().map(|claim| (claim.id.job_id, claim.version)));
+    let hash = digest(&SHA256, &wire::encode(&versions));
+    String::from_iter(hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")))
 }
 
 pub(crate) fn compute_largest_amounts<'a>(claims: impl Iterator<Item = &'a Arc<Claim>>) -> Amounts {
@@ -176,10 +288,11 @@ impl Hold {
             expires_at: (claims.iter().map(|claim| claim.expires_at).max())
                 .filter(|_| !matches!(state, HoldState::Funded(_))),
             job_ids: claims.iter().map(|claim| claim.id.job_id).collect(),
+            revision: compute_revision(&claims),
             state,
         };
         hold.job_ids.dedup();
-        for id in claims.iter().flat_map(|claim| &claim.borrower_ids) {
+        for Applicant { submitted: id, .. } in claims.iter().flat_map(|claim| &claim.applicants) {
             if !hold.borrower_ids.contains(id) {
                 hold.borrower_ids.push(id.clone());
             }

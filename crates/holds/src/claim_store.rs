@@ -1,46 +1,22 @@
 //! All claims of a bank, in memory, so that no wait depends on whether a borrower has one. No I/O and no clock.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     ops::Bound,
     sync::Arc,
 };
 
 use bulwark_types::{
-    borrower_id::{BorrowerId, IdSchemes, PositionQuery, reduce_key_text},
+    borrower_id::{IdSchemes, PositionQuery},
     ids::JobId,
     time::Timestamp,
 };
 
-use crate::claim::{Amounts, Claim, ClaimId, Funding, Hold, compute_largest_amounts};
-
-/// The claims that some rows must count, unless the book has their loans.
-pub struct HeldClaims {
-    /// The vote's `hold_epoch`.
-    pub epoch: u64,
-    /// With their rows' indexes, in the order of those and of the hold IDs.
-    claims: Vec<(usize, Arc<Claim>)>,
-}
-
-impl HeldClaims {
-    /// Lists the loans to look up, in the book that supplies the positions and after this value was read.
-    pub fn list_fundings(&self) -> impl Iterator<Item = &Funding> {
-        (self.claims.iter()).filter_map(|(_, claim)| claim.get_funding())
-    }
-
-    /// Returns each hold's row index and amounts. `is_booked` has an element for each of [`Self::list_fundings`].
-    pub fn list_amounts(mut self, is_booked: &[bool]) -> Vec<(usize, Amounts)> {
-        let mut is_booked = is_booked.iter();
-        (self.claims)
-            .retain(|(_, claim)| claim.get_funding().is_none() || is_booked.next() != Some(&true));
-        let holds = (self.claims).chunk_by(|a, b| (a.0, &a.1.hold_id) == (b.0, &b.1.hold_id));
-        let get_amounts = |claims: &[(usize, Arc<Claim>)]| {
-            let amounts = compute_largest_amounts(claims.iter().map(|(_, claim)| claim));
-            (claims[0].0, amounts)
-        };
-        holds.map(get_amounts).collect()
-    }
-}
+use crate::{
+    borrower_index::BorrowerIndex,
+    claim::{Claim, ClaimId, Hold},
+    held_claims::{FundedLoan, HeldClaims, RowClaim},
+};
 
 fn set_presence<T: Ord>(set: &mut BTreeSet<T>, value: T, is_present: bool) {
     match is_present {
@@ -49,70 +25,24 @@ fn set_presence<T: Ord>(set: &mut BTreeSet<T>, value: T, is_present: bool) {
     };
 }
 
-/// The unreleased claims of each borrower.
-#[derive(Default)]
-struct BorrowerIndex {
-    schemes: IdSchemes,
-    /// By the key text, which also selects the query budget.
-    by_key_text: HashMap<String, BTreeSet<ClaimId>>,
-    /// IDs that later schemes refuse count for every ID that differs only in punctuation and leading zeros.
-    by_reduced_text: HashMap<String, BTreeSet<ClaimId>>,
-}
-
-/// Returns the reduced text of an `id` that the schemes refuse.
-fn reduce_free_form_id(id: &str) -> String {
-    let text = IdSchemes::default().parse_cell_with(id, |_, text| reduce_key_text(text));
-    (text.unwrap_or_else(|_| reduce_key_text(&id.to_lowercase()))).to_string()
-}
-
-impl BorrowerIndex {
-    fn set_presence(&mut self, claim: &Claim, is_present: bool) {
-        for id in &claim.borrower_ids {
-            let (index, text) = match self.schemes.parse_cell_with(id, |_, text| text.to_owned()) {
-                Ok(text) => (&mut self.by_key_text, text),
-                Err(_) => (&mut self.by_reduced_text, reduce_free_form_id(id)),
-            };
-            let ids = index.entry(text.clone()).or_default();
-            set_presence(ids, claim.id, is_present);
-            if ids.is_empty() {
-                index.remove(&text);
-            }
-        }
-    }
-
-    fn list_claim_ids(&self, borrower: &BorrowerId) -> impl Iterator<Item = &ClaimId> {
-        let find_former_ids = |text: &str| {
-            (!self.by_reduced_text.is_empty())
-                .then(|| self.by_reduced_text.get(&*reduce_key_text(text)))?
-        };
-        let find_ids = |_, text: &str| [self.by_key_text.get(text), find_former_ids(text)];
-        // The schemes may have changed since the request was parsed, and with them the key text of its ID.
-        let id = borrower.as_submitted();
-        let sets = match self.by_key_text.is_empty() && self.by_reduced_text.is_empty() {
-            true => [None; 2],
-            false => (self.schemes.parse_cell_with(id, find_ids))
-                .unwrap_or_else(|_| [None, self.by_reduced_text.get(&reduce_free_form_id(id))]),
-        };
-        sets.into_iter().flatten().flatten()
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct ClaimStore {
     claims: BTreeMap<ClaimId, Arc<Claim>>,
+    /// The claims that can count.
     borrowers: BorrowerIndex,
     /// The claims that are unreleased or changed.
     by_hold: BTreeSet<(String, ClaimId)>,
     removal_times: BTreeSet<(Timestamp, ClaimId)>,
     unsettled_ids: BTreeSet<ClaimId>,
     funded_ids: BTreeSet<ClaimId>,
+    unconfirmed_closure_ids: BTreeSet<ClaimId>,
     /// The claims whose outcomes this process has taken to the siblings.
     published_ids: BTreeSet<ClaimId>,
 }
 
 impl ClaimStore {
     fn set_indexed(&mut self, claim: &Claim, is_present: bool) {
-        if !claim.is_released() {
+        if claim.is_countable() {
             self.borrowers.set_presence(claim, is_present);
         }
         if !claim.is_released() || claim.is_changed() {
@@ -125,6 +55,9 @@ impl ClaimStore {
         if claim.get_funding().is_some() {
             set_presence(&mut self.funded_ids, claim.id, is_present);
         }
+        if claim.is_unconfirmed_closure() {
+            set_presence(&mut self.unconfirmed_closure_ids, claim.id, is_present);
+        }
         let key = (claim.get_removal_time(), claim.id);
         set_presence(&mut self.removal_times, key, is_present);
     }
@@ -136,13 +69,13 @@ impl ClaimStore {
     pub fn merge_claim(&mut self, claim: &Arc<Claim>) -> bool {
         let claim = &match self.get_claim(claim.id) {
             Some(known) if known.copy_shard != claim.copy_shard => {
-                if known.copy_shard.is_none() && known.state >= claim.state {
-                    return false;
+                match claim.is_later_than(known) {
+                    true => claim.without_copy_shard(),
+                    false if known.copy_shard.is_some() => known.without_copy_shard(),
+                    false => return false,
                 }
-                let state = (&known.state).max(&claim.state).clone();
-                claim.with_state(state).without_copy_shard()
             }
-            Some(known) if known.state >= claim.state => return false,
+            Some(known) if !claim.is_later_than(known) => return false,
             _ => claim.clone(),
         };
         let is_replaceable = |claim: &Claim| !claim.is_changed() && !claim.is_released();
@@ -207,6 +140,28 @@ impl ClaimStore {
         self.funded_ids.iter().map(|id| &self.claims[id])
     }
 
+    pub fn list_unconfirmed_closures(&self) -> impl Iterator<Item = &Arc<Claim>> {
+        self.unconfirmed_closure_ids
+            .iter()
+            .map(|id| &self.claims[id])
+    }
+
+    /// Returns the loan of `claim`, if that is funded or booked.
+    pub fn find_loan(&self, claim: &Claim) -> Option<FundedLoan> {
+        let funding = claim.get_last_funding()?;
+        let has_loan = |other: &&Arc<Claim>| {
+            (other.get_last_funding()).is_some_and(|other| other.loan_id == funding.loan_id)
+        };
+        let applicants = (self.list_hold_claims(&claim.hold_id).filter(has_loan))
+            .flat_map(|claim| &claim.applicants);
+        let borrower_ids =
+            BTreeSet::from_iter(applicants.flat_map(|applicant| applicant.list_spellings()));
+        Some(FundedLoan {
+            funding: funding.clone(),
+            borrower_ids: borrower_ids.into_iter().cloned().collect(),
+        })
+    }
+
     pub fn list_job_claims(&self, job_id: JobId) -> impl Iterator<Item = &Arc<Claim>> {
         let [first, last] = [0, u64::MAX].map(|nonce| ClaimId { job_id, nonce });
         self.claims.range(first..=last).map(|(_, claim)| claim)
@@ -253,23 +208,30 @@ impl ClaimStore {
         epoch: u64,
     ) -> HeldClaims {
         if self.borrowers.schemes != *schemes {
-            self.borrowers = BorrowerIndex {
-                schemes: schemes.clone(),
-                ..BorrowerIndex::default()
-            };
-            (self.claims.values().filter(|claim| !claim.is_released()))
+            self.borrowers = BorrowerIndex::new(schemes.clone());
+            (self.claims.values().filter(|claim| claim.is_countable()))
                 .for_each(|claim| self.borrowers.set_presence(claim, true));
         }
         let mut claims = Vec::new();
-        for (index, row) in rows.iter().enumerate() {
+        for (row_index, row) in rows.iter().enumerate() {
             let own_claim = (row.own_job_id).and_then(|id| self.list_job_claims(id).next());
+            // A check replaces the claims of its hold, but no loan that was paid out without it.
+            let is_replaced = |claim: &Claim| {
+                own_claim.is_some_and(|own| {
+                    let is_funded_together = own.get_funding().and(claim.get_funding()).is_some();
+                    own.hold_id == claim.hold_id && (!claim.is_changed() || is_funded_together)
+                })
+            };
             let ids = (row.applicants.iter()).flat_map(|id| self.borrowers.list_claim_ids(id));
             let row_claims = ids.map(|id| &self.claims[id]).filter(|claim| {
-                claim.is_active(time) && own_claim.is_none_or(|own| own.hold_id != claim.hold_id)
+                (claim.is_active(time) || claim.get_booking().is_some()) && !is_replaced(claim)
             });
-            claims.extend(row_claims.map(|claim| (index, claim.clone())));
+            claims.extend(row_claims.map(|claim| RowClaim {
+                row_index,
+                claim: claim.clone(),
+                loan: self.find_loan(claim),
+            }));
         }
-        claims.sort_by(|a, b| (a.0, &a.1.hold_id).cmp(&(b.0, &b.1.hold_id)));
-        HeldClaims { epoch, claims }
+        HeldClaims::new(epoch, claims)
     }
 }

@@ -1,19 +1,23 @@
 //! An agent's file: checksummed, encrypted frames. It can be an older copy, so it proves nothing by itself.
 //!
-//! Invariant: every prefix of the frames is a state that the agent has had.
+//! Invariant: each frame names its predecessor, so every accepted prefix is a state that the agent has had.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_storage::{FRAME_HEADER_BYTES, FrameError, split_frame, write_frame_header};
-use bulwark_types::{hold_table::HoldCursor, ids::ShardId, keys::RootSecret};
+use bulwark_types::{hold_table::HoldCursor, ids::ShardId, keys::RootSecret, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     cipher::{KeyNonce, decrypt_value, encrypt_value},
     claim::Claim,
-    membership::Join,
+    claim_store::ClaimStore,
+    format_v1::ClaimV1,
+    membership::{CompleteFences, Join},
 };
 
+/// In the agent's data directory.
+pub const FILE_NAME: &str = "holds";
 const FRAME_SALT: u32 = 0;
 
 /// The claims that have changed since the previous frame. The other fields replace that frame's.
@@ -22,6 +26,36 @@ pub(crate) struct Frame {
     pub claims: Vec<Arc<Claim>>,
     pub cursors: BTreeMap<ShardId, HoldCursor>,
     pub join: Option<Join>,
+    pub fences: CompleteFences,
+    /// The nonce of the previous frame, or `None` for the first.
+    pub previous_nonce: Option<KeyNonce>,
+}
+
+impl Frame {
+    pub fn build_store(&self) -> ClaimStore {
+        let mut store = ClaimStore::default();
+        (self.claims.iter()).for_each(|claim| _ = store.merge_claim(claim));
+        store
+    }
+}
+
+/// A frame of format version 1.
+#[derive(Deserialize)]
+struct FrameV1 {
+    claims: Vec<ClaimV1>,
+    _cursors: BTreeMap<ShardId, HoldCursor>,
+    join: Option<Join>,
+}
+
+impl From<FrameV1> for Frame {
+    /// Omits the cursors, since such a file can have lost its first frames without a trace.
+    fn from(frame: FrameV1) -> Self {
+        Self {
+            claims: Vec::from_iter(frame.claims.into_iter().map(|claim| Arc::new(claim.into()))),
+            join: frame.join,
+            ..Self::default()
+        }
+    }
 }
 
 /// One write of the file. Its content is encoded by the thread that writes it.
@@ -45,20 +79,32 @@ impl FileWrite {
 
 /// Returns all frames of `content` as one. After damage it has no join, so the agent must catch up.
 pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
-    let mut state = Frame::default();
+    let (mut state, mut last_nonce, mut is_contiguous) = (Frame::default(), None, true);
     loop {
         let next = match split_frame(FRAME_SALT, content) {
-            Ok((payload, rest)) => decrypt_value::<Frame>(secret, payload).zip(Some(rest)),
-            Err(FrameError::Truncated) => return state,
-            Err(FrameError::ChecksumMismatch) => None,
+            Ok((payload, rest)) => decrypt_value::<Frame, FrameV1>(secret, payload)
+                .map(|frame| (frame, payload.first_chunk().copied(), rest)),
+            Err(FrameError::Truncated) if is_contiguous => return state,
+            Err(_) => None,
         };
-        let Some((mut frame, rest)) = next else {
+        let Some((mut frame, nonce, rest)) = next else {
             tracing::warn!("the file of the holds is damaged or under another root secret");
-            state.join = None;
-            return state;
+            return Frame {
+                claims: state.claims,
+                ..Frame::default()
+            };
         };
+        is_contiguous &= frame
+            .previous_nonce
+            .is_none_or(|nonce| Some(nonce) == last_nonce);
         state.claims.append(&mut frame.claims);
         frame.claims = state.claims;
-        (state, content) = (frame, rest);
+        (state, last_nonce, content) = (frame, nonce, rest);
     }
+}
+
+/// Returns how many holds of the file with `content` count at `time`, or `None` if it is empty or damaged.
+pub fn count_file_holds(secret: &RootSecret, content: &[u8], time: Timestamp) -> Option<usize> {
+    let file = decode_file(secret, content);
+    (file.join.is_some()).then(|| file.build_store().list_holds("", time).count())
 }

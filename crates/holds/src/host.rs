@@ -11,7 +11,10 @@ use bulwark_types::{
 use bytes::Bytes;
 use rand::CryptoRng;
 
-use crate::{claim::Funding, file::FileWrite};
+use crate::{
+    file::FileWrite,
+    held_claims::{BookedLoans, FundedLoan},
+};
 
 /// What a linearizable read shows of a job.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,8 +59,8 @@ pub trait Host {
     /// Returns the result of [`crate::HoldKeeper::answer_sibling`] at the bank's agent with `agent_index`.
     async fn call_sibling(&self, agent_index: u8, message: Bytes) -> Option<Bytes>;
 
-    /// Returns for each of `fundings` whether every book that any check can still use has its loan.
-    async fn find_booked_loans(&self, fundings: &[&Funding]) -> Option<Vec<bool>>;
+    /// Looks up `loans` in the agent's book, unless a check can still use an earlier one.
+    async fn find_booked_loans(&self, loans: &[FundedLoan]) -> Option<BookedLoans>;
 
     /// Returns once `write` would outlast a power loss. Only one call is in progress.
     async fn write_file(&self, write: FileWrite) -> io::Result<()>;

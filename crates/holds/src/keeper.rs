@@ -1,6 +1,8 @@
 //! The state that an agent's requests and background tasks share, and the read that a vote needs.
 
 mod catch_up;
+mod changes;
+mod closures;
 mod maintenance;
 mod outcomes;
 mod replication;
@@ -20,14 +22,18 @@ use bulwark_types::{
     time::Timestamp,
 };
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 
 pub use self::requests::NewClaim;
-use self::shard_sync::list_stored_forms;
+use self::{changes::Attempts, shard_sync::list_stored_forms};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
-    claim_store::{ClaimStore, HeldClaims},
+    claim_store::ClaimStore,
     file::decode_file,
+    held_claims::HeldClaims,
     host::Host,
     membership::{IncompleteHistory, Membership},
     timing::{CATCH_UP_TIMEOUT, REPLICATION_TIMEOUT},
@@ -44,6 +50,12 @@ pub enum HoldError {
     NotFound,
     #[error("the hold is funded, and its loan is not yet in the book")]
     Funded,
+    #[error("the hold no longer has the revision of the request; read it again")]
+    Changed,
+    #[error("a check that would raise the hold's amounts or add an applicant has no outcome yet")]
+    PendingCheck,
+    #[error("other requests keep changing the hold, or the bank's agents keep joining again")]
+    Contended,
     #[error("this agent is new, restarted or fenced, and has yet to read the bank's holds")]
     CatchingUp,
     #[error("this agent may lack holds, and cannot read those of shard {0}")]
@@ -78,6 +90,8 @@ struct State {
     unwritten_claims: Vec<Arc<Claim>>,
     /// How many writes of the file have begun.
     write_count: u64,
+    /// The number of the last write that has succeeded. It has all that earlier ones had.
+    durable_write_count: u64,
     write_error: Option<String>,
     /// The epoch in which the outcomes of all claims were last looked up.
     settled_epoch: Option<u64>,
@@ -89,6 +103,8 @@ struct State {
     abandoned_histories: BTreeSet<IncompleteHistory>,
     /// The shards with entries under a lost root secret, and a ledger time that follows those.
     unreadable_shards: BTreeMap<ShardId, Timestamp>,
+    /// By the hold's ID.
+    attempts: BTreeMap<String, Attempts>,
 }
 
 impl State {
@@ -144,45 +160,65 @@ impl State {
         let times = (self.membership.list_shards()).filter_map(|id| host.get_ledger_time(id));
         times.min().unwrap_or_default()
     }
+
+    /// Returns the estimated ledger time of the shard that is furthest ahead.
+    fn get_latest_time(&self, host: &impl Host) -> Timestamp {
+        let times = (self.membership.list_shards()).filter_map(|id| host.get_ledger_time(id));
+        times.max().unwrap_or_default()
+    }
+
+    fn list_active_claims(&self, host: &impl Host, hold_id: &str) -> Vec<Arc<Claim>> {
+        let (claims, time) = (self.store.list_hold_claims(hold_id), self.get_time(host));
+        claims
+            .filter(|claim| claim.is_active(time))
+            .cloned()
+            .collect()
+    }
+
+    fn has_funded_claim(&self, hold_id: &str) -> bool {
+        (self.store.list_hold_claims(hold_id)).any(|claim| claim.get_funding().is_some())
+    }
 }
 
 /// One agent's copy of its bank's holds. It works only while [`Self::run_tasks`] runs.
 pub struct HoldKeeper {
     agent_index: u8,
     state: Mutex<State>,
-    /// Changes with the membership, and whenever a shard may need a request.
-    changes: watch::Sender<()>,
+    /// Changes with the membership, and whenever a shard may need a request. Unlike a `watch` channel, it
+    /// wakes its waiters in a fixed order, so that a seed of the model has one result.
+    changes: Notify,
     /// The file must be written this many times.
     requested_write_count: watch::Sender<u64>,
-    /// The number of the last write that has succeeded. It has all that earlier ones had.
-    durable_write_count: watch::Sender<u64>,
+    /// Follows each write that has succeeded.
+    durable_writes: Notify,
 }
 
 impl HoldKeeper {
     /// Starts with the `file_content` of the agent's last run, which may be empty, outdated or damaged.
     pub fn new(agent_index: u8, secret: &RootSecret, file_content: &[u8]) -> Self {
-        let (file, mut store) = (decode_file(secret, file_content), ClaimStore::default());
-        (file.claims.iter()).for_each(|claim| _ = store.merge_claim(claim));
+        let file = decode_file(secret, file_content);
         let state = State {
-            store,
-            membership: Membership::new(agent_index, file.join),
+            store: file.build_store(),
+            membership: Membership::new(agent_index, file.join, file.fences),
             cursors: file.cursors,
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),
             write_count: 0,
+            durable_write_count: 0,
             write_error: None,
             settled_epoch: None,
             restoring_histories: BTreeSet::new(),
             restoration_error: None,
             abandoned_histories: BTreeSet::new(),
             unreadable_shards: BTreeMap::new(),
+            attempts: BTreeMap::new(),
         };
         Self {
             agent_index,
             state: state.into(),
             changes: Default::default(),
             requested_write_count: Default::default(),
-            durable_write_count: Default::default(),
+            durable_writes: Default::default(),
         }
     }
 
@@ -201,7 +237,7 @@ impl HoldKeeper {
             self.resume_forever(host),
             self.restore_shards_forever(host),
             self.settle_claims_forever(host),
-            self.close_booked_claims_forever(host),
+            self.close_claims_forever(host),
         );
     }
 
@@ -222,20 +258,40 @@ impl HoldKeeper {
         .await
     }
 
+    /// Returns whether this agent has a hold that counts.
+    pub fn has_holds(&self, host: &impl Host) -> bool {
+        let state = self.state.lock();
+        state.get_epoch().is_some()
+            && state
+                .store
+                .list_holds("", state.get_time(host))
+                .next()
+                .is_some()
+    }
+
     fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let output = update(&mut self.state.lock());
-        self.changes.send_replace(());
+        self.changes.notify_waiters();
         output
     }
 
     /// Returns the first output of `find_output`, which is called again after each [`Self::update_state`].
-    async fn wait_until<T>(&self, mut find_output: impl FnMut(&mut State) -> Option<T>) -> T {
-        let mut changes = self.changes.subscribe();
+    async fn wait_until<T>(&self, find_output: impl FnMut(&mut State) -> Option<T>) -> T {
+        self.wait_for_event(&self.changes, find_output).await
+    }
+
+    /// Returns the first output of `find_output`, which is called again after each of `events`.
+    async fn wait_for_event<T>(
+        &self,
+        events: &Notify,
+        mut find_output: impl FnMut(&mut State) -> Option<T>,
+    ) -> T {
         loop {
+            let event = events.notified();
             let output = find_output(&mut self.state.lock());
             match output {
                 Some(output) => return output,
-                None => drop(changes.changed().await),
+                None => event.await,
             }
         }
     }

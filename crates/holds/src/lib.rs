@@ -7,17 +7,21 @@
 //! The shards store every admitted claim, and each agent has all claims in memory and in a file. Both
 //! copies are encrypted. All I/O is the [`Host`]'s, so the agent and the model test run the same code.
 
+mod applicant;
+mod borrower_index;
 mod cipher;
 mod claim;
 mod claim_store;
 mod file;
+mod format_v1;
+mod held_claims;
 mod host;
 mod keeper;
 mod membership;
 pub mod timing;
 
 pub use claim::{Amounts, ClaimId, Funding, Hold, HoldState};
-pub use claim_store::HeldClaims;
-pub use file::FileWrite;
+pub use file::{FILE_NAME, FileWrite, count_file_holds};
+pub use held_claims::{BookedLoans, FundedLoan, HeldClaims};
 pub use host::{Host, JobOutcome};
 pub use keeper::{HoldError, HoldKeeper, NewClaim};

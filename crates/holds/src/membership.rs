@@ -45,6 +45,14 @@ pub struct Join {
     retired_shards: BTreeSet<ShardId>,
 }
 
+/// The fences that every shard has had. They are stored with the claims, since a silent shard cannot repeat that.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompleteFences {
+    min_epochs: AgentEpochs,
+    /// The register's histories at that time.
+    histories: BTreeSet<ShardHistory>,
+}
+
 /// A history that began without all entries of its shard: after a recovery, or as an abandoned import.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct IncompleteHistory {
@@ -73,6 +81,7 @@ struct Shard {
 pub struct Membership {
     agent_index: u8,
     join: Option<Join>,
+    complete_fences: CompleteFences,
     /// The epoch of the join in progress.
     next_epoch: Option<u64>,
     /// The merge of the shards' registers.
@@ -91,13 +100,14 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Starts with the `join` of the file.
-    pub fn new(agent_index: u8, join: Option<Join>) -> Self {
+    /// Starts with the `join` and the `complete_fences` of the file.
+    pub fn new(agent_index: u8, join: Option<Join>, complete_fences: CompleteFences) -> Self {
         let histories = join.iter().flat_map(|join| &join.histories);
         Self {
             agent_index,
             shards: histories.map(|&(id, _)| (id, Shard::default())).collect(),
             join,
+            complete_fences,
             next_epoch: None,
             known: HoldRegister::default(),
             proposed: HoldRegister::default(),
@@ -152,6 +162,18 @@ impl Membership {
 
     pub fn has_joined(&self, history: ShardHistory) -> bool {
         (self.join.as_ref()).is_some_and(|join| join.histories.contains(&history))
+    }
+
+    pub fn get_complete_fences(&self) -> &CompleteFences {
+        &self.complete_fences
+    }
+
+    /// Returns a number that every join and every fence raises.
+    pub fn get_generation(&self) -> u64 {
+        (self.known.agents.iter()).fold(0, |sum, agent| {
+            sum.saturating_add(agent.epoch)
+                .saturating_add(agent.min_epoch)
+        })
     }
 
     pub fn get_register(&self) -> &HoldRegister {
@@ -308,6 +330,18 @@ impl Membership {
                 self.is_verified = self.shards.values().all(is_done);
             }
         }
+        if self.have_all_shards(|_| true) {
+            let answers = || self.shards.values().flat_map(|shard| &shard.answer);
+            let find_min_epoch = |index: usize| {
+                answers()
+                    .map(|answer| answer.register.agents[index].min_epoch)
+                    .min()
+            };
+            self.complete_fences = CompleteFences {
+                min_epochs: std::array::from_fn(|index| find_min_epoch(index).unwrap_or(0)),
+                histories: self.known.histories.clone(),
+            };
+        }
         let added = Vec::from_iter(self.list_shards().filter_map(|id| self.find_addition(id)));
         if let Some(join) = self.join.as_mut().filter(|_| self.is_verified) {
             join.histories.extend(added);
@@ -436,8 +470,13 @@ impl Membership {
 
     /// Returns whether every shard refuses the votes of the sibling with `index` up to `epoch`.
     pub fn has_fenced(&self, index: u8, epoch: u64) -> bool {
-        !self.known.admits_vote(index, epoch)
-            && self.have_all_shards(|register| !register.admits_vote(index, epoch))
+        let is_known = |id| {
+            (self.get_recovery_id(id))
+                .is_none_or(|recovery_id| self.known.histories.contains(&(id, recovery_id)))
+        };
+        epoch < self.complete_fences.min_epochs[usize::from(index)]
+            && self.complete_fences.histories == self.known.histories
+            && self.list_shards().all(is_known)
     }
 
     /// Fences `epoch` of the sibling with `index`, once all shards have answered again. A fence in only some

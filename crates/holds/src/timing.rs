@@ -22,7 +22,7 @@ pub const JOIN_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const DAY_MS: u64 = 86_400_000;
 /// How long a claim is kept after it can count, since the shards' clocks differ.
 pub(crate) const REMOVAL_DELAY_MS: u64 = 60_000;
-/// The file of an agent that was down for longer can bring back a funded claim that has been closed.
+/// How long a closed claim is kept once every agent and shard has it. An older backup can bring back its funding.
 pub(crate) const CLOSED_RETENTION_MS: u64 = 7 * DAY_MS;
 
 const _: () = {

@@ -186,6 +186,22 @@ impl Book {
                 .is_some_and(|position| position.is_usable() && position.get_amounts()[0] > 0)
     }
 
+    /// Returns whether one of `borrower_ids` holds `loan_id`, or the present schemes refuse all of them.
+    pub(crate) fn has_holder(&self, loan_id: &str, borrower_ids: &[String]) -> bool {
+        let keys = Vec::from_iter(
+            (borrower_ids.iter()).filter_map(|id| self.rules.id_schemes.parse_cell(id).ok()),
+        );
+        let is_listed = |holding: &Holding| {
+            (keys.iter())
+                .any(|key| *key == holding.borrower || key.is_confusable_with(&holding.borrower))
+        };
+        keys.is_empty()
+            || self
+                .find_holdings(LoanKey::new(loan_id))
+                .iter()
+                .any(is_listed)
+    }
+
     /// Replaces the rows of `loan_id` with `rows`, which are all its current ones. Without any, the loan is
     /// deleted. After an error the book is unchanged, and so no longer that of its source.
     pub fn replace_loan(&mut self, loan_id: &str, rows: &[LoanRow]) -> Result<(), BookError> {

@@ -289,7 +289,7 @@ impl CsvBook {
 
     /// Answers `request` from this file's loans.
     pub fn answer_request(&self, request: LookupRequest<'_>) -> Lookup {
-        request.read_book(&self.book, Some(self.get_version()))
+        request.read_book(&self.book, Some(self.get_version()), None)
     }
 
     pub(super) fn get_rules(&self) -> &BookRules {

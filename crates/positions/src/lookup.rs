@@ -19,8 +19,10 @@ pub struct LookupRequest<'a> {
 /// A loan that the bank has paid out.
 #[derive(Clone, Copy)]
 pub struct FundedLoan<'a> {
-    /// Compared byte by byte with the book's.
+    /// Compared byte by byte with the book's, also without its outer spaces.
     pub loan_id: &'a str,
+    /// A loan that none of these borrowers holds is another one.
+    pub borrower_ids: &'a [String],
     /// An earlier book can have a former loan with that ID, or its balance before the funding.
     pub funded_at: Timestamp,
 }
@@ -32,16 +34,28 @@ pub struct Lookup {
     pub positions: Vec<Position>,
     /// For each funded loan, whether the book is not from before the funding, and has the loan with a balance.
     pub is_booked: Vec<bool>,
-    /// Of the book that answered. A source that is always current has none.
+    /// Of the book that answered. A followed book has none.
     pub version: Option<BookVersion>,
+    /// The book's `as_of`, unless it has every booking so far.
+    pub as_of: Option<Timestamp>,
 }
 
 impl LookupRequest<'_> {
-    /// Answers from `book`, which is current if it has no `version`.
-    pub(crate) fn read_book(self, book: &Book, version: Option<BookVersion>) -> Lookup {
+    /// Answers from `book`. Without a `version`, it has every booking until `followed_as_of`, or else until now.
+    pub(crate) fn read_book(
+        self,
+        book: &Book,
+        version: Option<BookVersion>,
+        followed_as_of: Option<Timestamp>,
+    ) -> Lookup {
+        let as_of = version.map(|version| version.as_of).or(followed_as_of);
         let is_booked = |loan: &FundedLoan| {
-            version.is_none_or(|version| version.as_of >= loan.funded_at)
-                && book.has_loan_with_balance(loan.loan_id)
+            // A file's cells are trimmed, and a database's are not.
+            let mut loan_ids = [loan.loan_id, loan.loan_id.trim_ascii()].into_iter();
+            as_of.is_none_or(|as_of| as_of >= loan.funded_at)
+                && loan_ids.any(|id| {
+                    book.has_loan_with_balance(id) && book.has_holder(id, loan.borrower_ids)
+                })
         };
         Lookup {
             positions: Vec::from_iter(
@@ -49,6 +63,7 @@ impl LookupRequest<'_> {
             ),
             is_booked: self.funded_loans.iter().map(is_booked).collect(),
             version,
+            as_of,
         }
     }
 }

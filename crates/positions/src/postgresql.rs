@@ -203,7 +203,8 @@ impl PostgresqlSource {
     pub async fn read_book(&self, request: LookupRequest<'_>) -> Result<Lookup, PostgresqlError> {
         let rules = self.context.build_rules(&self.topology.borrow())?;
         let active = self.barrier.wait_for_book(&rules).await?;
-        Ok(request.read_book(&active.book, active.date.map(|(version, _)| version)))
+        let version = active.date.map(|(version, _)| version);
+        Ok(request.read_book(&active.book, version, active.stored_as_of))
     }
 
     /// Returns the error that a lookup would get now, if any.

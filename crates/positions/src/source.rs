@@ -75,6 +75,7 @@ impl PositionSource {
                 positions: vec![Position::default(); request.applicants.len()],
                 is_booked: vec![false; request.funded_loans.len()],
                 version: None,
+                as_of: None,
             },
             Backend::Csv(file) => file.get_book().await?.answer_request(request),
             Backend::Postgresql(source) => source.read_book(request).await?,

@@ -184,11 +184,14 @@ impl HoldTable {
         (expires_at < time).then_some(number)
     }
 
-    /// Deletes the entries that have expired at `time`.
-    pub fn remove_expired_entries(&mut self, time: Timestamp) {
-        while let Some(number) = self.find_expired_entry(time) {
+    /// Deletes up to `max_count` entries that have expired at `time`. Returns how many.
+    pub fn remove_expired_entries(&mut self, time: Timestamp, max_count: usize) -> usize {
+        let mut count = 0;
+        while let Some(number) = self.find_expired_entry(time).filter(|_| count < max_count) {
             self.remove_entry(number);
+            count += 1;
         }
+        count
     }
 
     /// Answers `request` after its write, in a state with `recovery_id` and `time`.

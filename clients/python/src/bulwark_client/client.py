@@ -237,12 +237,11 @@ class Client:
     def fund_hold(self, hold_id: str, *, loan_id: str | None = None) -> Hold:
         """Makes a hold count until the bank's book has `loan_id`, which defaults to `hold_id`."""
         body = {} if loan_id is None else {"loan_id": loan_id}
-        path = f"{_get_hold_path(hold_id)}/fund"
-        return Hold.from_document(self._request("POST", path, json=body))
+        return Hold.from_document(self._change_hold(hold_id, "POST", "/fund", {}, json=body))
 
     def delete_hold(self, hold_id: str, *, force: bool = False) -> None:
         """Releases a hold. A funded one needs `force`."""
-        self._request("DELETE", _get_hold_path(hold_id), params={"force": True} if force else None)
+        self._change_hold(hold_id, "DELETE", "", {"force": True} if force else {})
 
     def get_account(self, *, allow_partial: bool = False) -> Account:
         """Returns the bank's fee totals. With `allow_partial`, they omit shards that are down."""
@@ -275,6 +274,26 @@ class Client:
     def get_jwks(self) -> dict[str, Any]:
         """Returns the key set for `verify_job`."""
         return self._request("GET", "/.well-known/jwks.json")
+
+    def _change_hold(
+        self, hold_id: str, method: str, suffix: str, parameters: dict[str, Any], **arguments: Any
+    ) -> dict[str, Any]:
+        """Names the hold's revision, so that a copy that outlasts this call changes nothing."""
+        path = _get_hold_path(hold_id) + suffix
+        for _ in range(self._max_attempt_count):
+            hold = self.find_hold(hold_id)
+            # Without a hold, the request still completes a deletion whose outcome was unknown.
+            revision = hold.revision if hold else "none"
+            try:
+                return self._request(
+                    method, path, params={**parameters, "revision": revision}, **arguments
+                )
+            except ApiError as error:
+                if error.code != "hold_changed":
+                    raise
+        raise OutcomeUnknownError(
+            f"{method} {path} has an unknown outcome: the hold keeps changing"
+        )
 
     def _request(
         self, method: str, path: str, *, wait_seconds: float = 0, **arguments: Any
@@ -327,7 +346,7 @@ class Client:
                         raise OutcomeLostError(refusal.status, _parse_problem(response))
                     # Only a conflict shows that an earlier attempt can no longer be saved.
                     is_final_read = method == "GET" and refusal.status != 429
-                    if is_final_read or refusal.code == "idempotency_conflict":
+                    if is_final_read or refusal.code in ("idempotency_conflict", "hold_changed"):
                         raise refusal
             if refusal is not None and (method == "GET" or not may_have_effect):
                 raise refusal

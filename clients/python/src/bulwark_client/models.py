@@ -57,6 +57,7 @@ class Hold:
     funded_at: datetime | None
     loan_id: str | None
     job_ids: tuple[str, ...]
+    revision: str
 
     def __repr__(self) -> str:
         return f"Hold(id={self.id!r}, state={self.state!r})"

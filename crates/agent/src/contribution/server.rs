@@ -59,7 +59,7 @@ fn serve_sibling_request(agent: &Arc<Agent>, incoming: Incoming, tasks: &TaskTra
         Ok(AgentRequest::StoreClaims(message)) => {
             let agent = agent.clone();
             tasks.spawn(async move {
-                if let Some(response) = agent.holds.answer_sibling(&message).await {
+                if let Some(response) = agent.holds.answer_sibling(&*agent, &message).await {
                     responder.respond(wire::encode(&response));
                 }
             });

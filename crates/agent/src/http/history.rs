@@ -209,6 +209,7 @@ fn scan_jobs(
         };
         let page = read_page(&agent, cursor, &query).await?;
         let documents = build_documents(&agent, &page)?;
+        agent.settle_claims(&documents).await;
         let next_state = (page.has_more).then_some((agent, query, page.next_cursor, permit));
         Ok(Some((documents, next_state)))
     }))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, body::Body, extract::State, http::StatusCode};
 use bulwark_holds::{Hold, HoldState};
-use bulwark_types::{ids::JobId, time::Timestamp};
+use bulwark_types::{ids::JobId, record::MemberRole, time::Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -12,7 +12,7 @@ use super::{
     extract::{Identifier, Parameters, read_optional_json},
     problem::Problem,
 };
-use crate::{agent::Agent, validation::FieldError};
+use crate::{agent::Agent, hold_host::INQUIRY_ONLY_CAUSE, validation::FieldError};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -50,6 +50,8 @@ pub struct HoldDocument {
     loan_id: Option<String>,
     /// The jobs of its claims, by their deadlines.
     job_ids: Vec<JobId>,
+    /// Changes whenever a claim is added, funded or released. A funding or a deletion can require it.
+    revision: String,
 }
 
 impl From<Hold> for HoldDocument {
@@ -71,6 +73,7 @@ impl From<Hold> for HoldDocument {
             funded_at: funding.as_ref().map(|funding| funding.funded_at),
             loan_id: funding.map(|funding| funding.loan_id),
             job_ids: hold.job_ids,
+            revision: hold.revision,
         }
     }
 }
@@ -151,26 +154,35 @@ pub struct FundingRequest {
     loan_id: Option<String>,
 }
 
-/// Makes a hold count until a book from after this call has its loan with a balance.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FundingParameters {
+    /// Changes only a hold with this `revision`, so that a delayed copy of the request changes no later one.
+    revision: Option<String>,
+}
+
+/// Makes a hold count until a book from after this call has its loan with a balance, for one of its borrowers.
 ///
-/// A repeat changes nothing, and one with another `loan_id` corrects it.
+/// A repeat changes nothing, and one with another `loan_id` corrects it. It waits for a check that would enlarge the hold.
 #[utoipa::path(
     post,
     path = "/v1/holds/{id}/fund",
     tag = "holds",
-    params(("id" = String, Path)),
+    params(("id" = String, Path), FundingParameters),
     request_body = Option<FundingRequest>,
     responses(
         (status = 200, body = HoldDocument, description = "The hold no longer expires."),
         (status = 400, description = "The body is neither empty nor JSON."),
         (status = 404, description = "No hold with this ID counts."),
-        (status = 422, description = "`field` is invalid."),
+        (status = 412, description = "The hold has another `revision`."),
+        (status = 422, description = "`field` is invalid, or the bank is inquiry-only."),
         (status = 503, description = "The outcome is unknown. Retry."),
     )
 )]
 pub async fn fund_hold(
     State(agent): State<Arc<Agent>>,
     Identifier(id): Identifier<String>,
+    Parameters(parameters): Parameters<FundingParameters>,
     body: Body,
 ) -> Result<Json<HoldDocument>, Problem> {
     let request = read_optional_json::<FundingRequest>(body).await?;
@@ -181,9 +193,11 @@ pub async fn fund_hold(
         let cause = format!("must have 1 to {MAX_LOAN_ID_BYTES} bytes, and no control character");
         return Err(FieldError::new("loan_id", cause).into());
     }
-    let funding = agent
-        .holds
-        .fund_hold(&*agent, &id, request.loan_id.as_deref());
+    if let MemberRole::InquiryOnly(_) = agent.get_record().get_role(agent.bank) {
+        return Err(FieldError::new("hold", INQUIRY_ONLY_CAUSE).into());
+    }
+    let (loan_id, revision) = (request.loan_id.as_deref(), parameters.revision.as_deref());
+    let funding = agent.holds.fund_hold(&*agent, &id, loan_id, revision);
     Ok(Json(funding.await?.into()))
 }
 
@@ -193,6 +207,8 @@ pub struct DeleteParameters {
     /// Also deletes a funded hold, as for a loan that is rescinded before it is booked.
     #[serde(default)]
     force: bool,
+    /// Deletes only a hold with this `revision`, so that a delayed copy of the request deletes no later one.
+    revision: Option<String>,
 }
 
 /// Releases a hold.
@@ -206,6 +222,7 @@ pub struct DeleteParameters {
         (status = 400, description = "`force` is malformed."),
         (status = 404, description = "No hold with this ID counts, or has just been deleted."),
         (status = 409, description = "The hold is funded, and `force` is not set."),
+        (status = 412, description = "The hold has another `revision`."),
         (status = 503, description = "The outcome is unknown. Retry."),
     )
 )]
@@ -214,7 +231,11 @@ pub async fn delete_hold(
     Identifier(id): Identifier<String>,
     Parameters(parameters): Parameters<DeleteParameters>,
 ) -> Result<StatusCode, Problem> {
-    (agent.holds.delete_hold(&*agent, &id, parameters.force)).await?;
+    let revision = parameters.revision.as_deref();
+    (agent
+        .holds
+        .delete_hold(&*agent, &id, parameters.force, revision))
+    .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -36,6 +36,7 @@ pub enum ProblemCode {
     HistoryChanged,
     HoldNotFound,
     HoldFunded,
+    HoldChanged,
     OutcomeLost,
     BodyTooLarge,
     InvalidField,
@@ -57,6 +58,7 @@ impl ProblemCode {
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::JobNotTerminal | Self::HistoryChanged | Self::HoldFunded => StatusCode::CONFLICT,
             Self::OutcomeLost => StatusCode::GONE,
+            Self::HoldChanged => StatusCode::PRECONDITION_FAILED,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::InvalidField | Self::IdempotencyConflict => StatusCode::UNPROCESSABLE_ENTITY,
             Self::ContributorFailed => StatusCode::FAILED_DEPENDENCY,
@@ -164,6 +166,7 @@ impl From<HoldError> for Problem {
         let code = match error {
             HoldError::NotFound => ProblemCode::HoldNotFound,
             HoldError::Funded => ProblemCode::HoldFunded,
+            HoldError::Changed => ProblemCode::HoldChanged,
             _ => ProblemCode::Unavailable,
         };
         Self::new(code, error)

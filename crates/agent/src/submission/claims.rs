@@ -1,16 +1,18 @@
 //! Submits a check together with the claim of its hold.
 //!
 //! Invariant: the claim is in place before the leader gets the check, and is withdrawn only if no copy of
-//! that submission can still be admitted.
+//! that submission can still be admitted. A request whose key has a job places none.
 
 use std::sync::Arc;
 
 use bulwark_holds::{HoldError, NewClaim};
 use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_types::options::HoldRequest;
+use futures::FutureExt;
 
 use super::Submission;
 use crate::{
+    hold_host::INQUIRY_ONLY_CAUSE,
     ledger::{CheckAnswer, LedgerError},
     shard::Shard,
     submit_error::SubmitError,
@@ -34,6 +36,10 @@ impl Submission {
                 .submit_check(submission.into(), had_unknown_outcome))
             .await?);
         };
+        let lookup = self.find_saved_job(shard).map(Ok::<_, LedgerError>);
+        if let Some(result) = shard.ledger.fail_if_down(lookup).await? {
+            return Ok(CheckAnswer::Saved(result?.into()));
+        }
         let result = self.send_claims(shard, &submission, hold, had_unknown_outcome);
         match result.await {
             Ok(result) => Ok(result?),
@@ -42,6 +48,13 @@ impl Submission {
                 None => Err(error),
             },
         }
+    }
+
+    /// Combines the digest with a part of the submission ID that a key has in every shard.
+    fn compute_request_id(&self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|index| {
+            self.job_id.0[index] ^ self.request_digest.0[index]
+        }))
     }
 
     /// The outer error is the hold's own, which a saved job of the key overrides.
@@ -54,14 +67,24 @@ impl Submission {
     ) -> Result<Result<CheckAnswer, LedgerError>, SubmitError> {
         let (agent, header, request) = (&*self.agent, &submission.header, &self.check.request);
         if !header.contributors.contains(&agent.bank) {
-            let cause = "needs a bank that contributes, and this one is inquiry-only";
-            return Err(SubmitError::InvalidField(FieldError::new("hold", cause)));
+            return Err(SubmitError::InvalidField(FieldError::new(
+                "hold",
+                INQUIRY_ONLY_CAUSE,
+            )));
         }
+        let schemes = (agent.get_topology().settings.get_id_schemes().cloned()).unwrap_or_default();
+        let applicants: Vec<_> = (request
+            .borrower_ids
+            .iter()
+            .map(|id| schemes.parse_request(id)))
+        .collect::<Result<_, _>>()
+        .map_err(|error| SubmitError::Unknown(format!("the ID schemes have changed: {error}")))?;
         let arrival_time = header.deadline.subtract_ms(submission.timeout_ms.into());
         for _ in 0..MAX_CLAIM_COUNT {
             let claim = NewClaim {
                 hold_id: hold.id.clone(),
-                borrower_ids: request.borrower_ids.clone(),
+                request_id: self.compute_request_id(),
+                applicants: applicants.clone(),
                 amounts: request.application.get_new_loan(),
                 job_id: header.job_id,
                 shard: shard.id,
@@ -94,11 +117,14 @@ impl Submission {
                     );
                     job_id == header.job_id
                 }
-                Ok(_) | Err(LedgerError::Moved) => false,
+                // The key has another job, beside which no copy in flight is admitted either.
+                Ok(CheckAnswer::Conflict) => false,
+                Ok(_) | Err(LedgerError::Moved) => has_copy_in_flight,
                 Err(_) => true,
             };
-            if !may_be_admitted && !has_copy_in_flight {
-                agent.holds.release_refused_claim(agent, claim_id).await;
+            if !may_be_admitted {
+                (agent.holds.release_refused_claim(agent, claim_id).await)
+                    .map_err(|error| SubmitError::Unknown(error.to_string()))?;
             }
             if !matches!(answer, Ok(CheckAnswer::Rejected(_)))
                 || !agent.holds.is_claim_outdated(shard.id, &write).await

@@ -14,10 +14,11 @@ use serde_json::{Value, json};
 
 use crate::{
     agents::{connect_desks, start_agent, wait_for_catch_up},
-    membership::{generate_keys, plan_agent, revise_topology},
+    membership::{generate_keys, plan_agent, revise_topology, run_authority},
+    revisions::install_selectively,
     support::{
-        CSV_HEADER, TIMEOUT, Workspace, build_small_options, connect_desk, desk::Desk, parse_node,
-        run_successfully, wait_for_fault, wait_until,
+        CSV_HEADER, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
+        desk::Desk, parse_node, run_successfully, wait_for_fault, wait_until,
     },
 };
 
@@ -408,4 +409,77 @@ async fn holds_under_a_lost_root_secret_stop_the_bank_until_it_gives_them_up() {
     })
     .await;
     assert!(is_approved(&desk, &build_quote("b-lost")).await);
+}
+
+#[tokio::test]
+async fn repeat_of_a_saved_check_places_no_claim() {
+    let workspace = Workspace::acquire().await;
+    let cluster = start_cluster(&workspace, 1, 1).await;
+    let (desk, application) = (connect_desk(&cluster), build_application("b-1", "loan-1"));
+    let job = desk.run_check("first", &application).await;
+    let process = cluster.get_process(parse_node(AGENTS[0])).unwrap();
+    let count_bytes = || {
+        fs::metadata(process.data_directory.join("holds"))
+            .unwrap()
+            .len()
+    };
+    let byte_count = count_bytes();
+    for _ in 0..20 {
+        assert_eq!(desk.run_check("first", &application).await, job);
+    }
+    // Each claim appends at least 160 bytes before its submission.
+    assert!(count_bytes() < byte_count + 20 * 160);
+}
+
+#[tokio::test]
+async fn export_shows_a_decline_only_once_its_claim_is_released() {
+    let workspace = Workspace::acquire().await;
+    let cluster = start_cluster(&workspace, 1, 2).await;
+    let [first_desk, second_desk] = connect_desks(&cluster, 0);
+    let mut application = build_application("b-1", "loan-1");
+    application["application"]["monthly_payment_cents"] = json!(2 * PAYMENT_CENTS);
+    application["callback"] = json!(false);
+    second_desk.submit_check("first", &application).await;
+    cluster.pause_process(parse_node(AGENTS[1])).unwrap();
+    wait_until("the export has the job", async || {
+        let export = first_desk.build_read("/v1/export").send().await.unwrap();
+        export.text().await.unwrap().contains("job_id")
+    })
+    .await;
+    assert_eq!(
+        send_request(&first_desk, Method::GET, "/v1/holds/loan-1", "")
+            .await
+            .0,
+        404
+    );
+}
+
+#[tokio::test]
+async fn bank_with_a_hold_cannot_declare_that_it_has_no_book() {
+    let workspace = Workspace::acquire().await;
+    let cluster = start_cluster(&workspace, 1, 1).await;
+    let (desk, directory) = (connect_bank(&cluster, 1), cluster.get_directory());
+    assert!(is_approved(&desk, &build_application("b-1", "loan-1")).await);
+    assert_refused(directory, "declare-no-book bank-01", &["has 1 holds"]).await;
+    assert_eq!(
+        send_request(&desk, Method::DELETE, "/v1/holds/loan-1", "")
+            .await
+            .0,
+        204
+    );
+    let statement = run_successfully(directory, "declare-no-book bank-01").await;
+
+    // A hold from after the statement keeps the agent unready, and cannot be funded.
+    fs::write(directory.join("statement.json"), statement).unwrap();
+    assert!(is_approved(&desk, &build_application("b-1", "loan-2")).await);
+    let agent = parse_node("bank:bank-01");
+    run_authority(&cluster, "activate bank-01 --inquiry-only statement.json").await;
+    install_selectively(&cluster, |&node| node == agent).await;
+    wait_for_fault(&cluster.get_process(agent).unwrap().admin_url, "a hold").await;
+    assert_eq!(
+        send_request(&desk, Method::POST, "/v1/holds/loan-2/fund", "")
+            .await
+            .0,
+        422
+    );
 }

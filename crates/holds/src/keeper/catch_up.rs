@@ -100,11 +100,15 @@ impl HoldKeeper {
         }
     }
 
-    /// Returns whether a fenced agent would stay unfenced: it can store claims, and reaches whoever takes them.
+    /// Returns whether a fenced agent would stay unfenced: each sibling that could fence it can store claims there.
+    /// Without such a sibling, the speed of its disk is of no importance.
     async fn is_join_useful(&self, host: &impl Host) -> bool {
         let siblings = Vec::from_iter(self.state.lock().membership.list_preceding_siblings());
-        self.send_claims(host, siblings, &[]).await
-            && timeout(FENCE_TIMEOUT, self.sync_file()).await.is_ok()
+        let message = wire::encode(&SiblingMessage::Probe(self.agent_index));
+        let calls = (siblings.into_iter()).map(|index| host.call_sibling(index, message.clone()));
+        let replies = timeout(2 * FENCE_TIMEOUT, join_all(Vec::from_iter(calls))).await;
+        let success = Some(wire::encode(&true));
+        replies.is_ok_and(|replies| replies.iter().all(|reply| *reply == success))
     }
 
     pub(super) async fn join_forever(&self, host: &impl Host) {

@@ -1,23 +1,31 @@
-//! The background work that no request waits for: the outcomes of orphaned claims, and booked loans.
+//! The background work that no request waits for: the outcomes of orphaned claims.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bulwark_types::ids::ShardId;
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use bulwark_types::{
+    hold_table::{AgentEpochs, MAX_WRITTEN_ENTRY_COUNT},
+    ids::ShardId,
+    wire,
+};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::timeout;
 
-use super::HoldKeeper;
+use super::{HoldKeeper, replication::SiblingMessage};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
-    timing::{LOOKUP_INTERVAL, SYNC_INTERVAL},
+    timing::{FENCE_TIMEOUT, LOOKUP_INTERVAL},
 };
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 128;
 
 impl HoldKeeper {
     /// Returns the claim's shard if it has not answered.
-    async fn look_up_outcome(&self, host: &impl Host, claim: Arc<Claim>) -> Result<(), ShardId> {
+    pub(super) async fn look_up_outcome(
+        &self,
+        host: &impl Host,
+        claim: Arc<Claim>,
+    ) -> Result<(), ShardId> {
         let is_final = {
             let state = self.state.lock();
             let recovery_id = state.membership.get_recovery_id(claim.shard);
@@ -26,15 +34,37 @@ impl HoldKeeper {
                 || recovery_id.is_some_and(|id| id != claim.recovery_id);
             may_be_forgotten && claim.deadline < state.get_time(host)
         };
-        let state = match host.fetch_outcome(claim.id.job_id, 0).await {
-            None => return Err(claim.shard),
-            Some(JobOutcome::Approved) => ClaimState::Approved,
-            Some(JobOutcome::Declined) => ClaimState::Declined,
-            Some(JobOutcome::Unknown) if is_final => ClaimState::Unknown,
-            Some(JobOutcome::Unknown | JobOutcome::Live) => return Ok(()),
+        let job_id = claim.id.job_id;
+        let claims = match host.fetch_outcome(job_id, 0).await.ok_or(claim.shard)? {
+            JobOutcome::Unknown if is_final => vec![claim.with_state(ClaimState::Unknown)],
+            outcome => self.state.lock().list_settled_claims(job_id, outcome),
         };
-        self.merge_claims(&[claim.with_state(state)]);
+        self.merge_claims(&claims);
         Ok(())
+    }
+
+    /// Asks the siblings for the outcomes that this agent could not read from a shard.
+    async fn fetch_sibling_outcomes(&self, host: &impl Host) {
+        let (ids, siblings) = {
+            let state = self.state.lock();
+            let claims = (state.store.list_claims())
+                .filter(|claim| claim.is_unsettled() || claim.state == ClaimState::Unknown);
+            let siblings = Vec::from_iter(state.membership.list_siblings());
+            (Vec::from_iter(claims.map(|claim| claim.id)), siblings)
+        };
+        let fetch_outcomes = async |index| {
+            for ids in ids.chunks(MAX_WRITTEN_ENTRY_COUNT) {
+                let call =
+                    host.call_sibling(index, wire::encode(&SiblingMessage::Get(ids.to_vec())));
+                self.merge_reply(&timeout(FENCE_TIMEOUT, call).await.ok()??)?;
+            }
+            Some(())
+        };
+        let mut fetches = Vec::new();
+        for index in siblings {
+            fetches.push(fetch_outcomes(index));
+        }
+        join_all(fetches).await;
     }
 
     /// Looks up the outcomes of the unsettled claims that `is_selected` accepts.
@@ -63,7 +93,7 @@ impl HoldKeeper {
     }
 
     pub(super) async fn settle_claims_forever(&self, host: &impl Host) {
-        let mut seen_ids = BTreeSet::new();
+        let (mut seen_ids, mut seen_epochs) = (BTreeSet::new(), AgentEpochs::default());
         loop {
             let new_epoch = self.wait_until(|state| {
                 (state.membership.get_epoch()).filter(|&epoch| state.settled_epoch != Some(epoch))
@@ -79,25 +109,12 @@ impl HoldKeeper {
                 new_epoch.is_some() || former_ids.contains(&id)
             };
             self.settle_claims(host, is_selected).await;
-            self.update_state(|state| state.settled_epoch = new_epoch.or(state.settled_epoch));
-        }
-    }
-
-    pub(super) async fn close_booked_claims_forever(&self, host: &impl Host) {
-        loop {
-            sleep(SYNC_INTERVAL).await;
-            let claims = Vec::from_iter(self.state.lock().store.list_funded_claims().cloned());
-            if claims.is_empty() {
-                continue;
+            // An agent that has joined can have the outcome of a job that retention has removed.
+            let epochs = self.state.lock().membership.get_known_epochs();
+            if std::mem::replace(&mut seen_epochs, epochs) != epochs || new_epoch.is_some() {
+                self.fetch_sibling_outcomes(host).await;
             }
-            let fundings = Vec::from_iter(claims.iter().filter_map(|claim| claim.get_funding()));
-            let is_booked = host.find_booked_loans(&fundings).await.unwrap_or_default();
-            self.update_state(|state| {
-                let closed = ClaimState::Closed(state.get_time(host));
-                for (claim, _) in claims.iter().zip(is_booked).filter(|entry| entry.1) {
-                    state.merge_claim(&claim.with_state(closed.clone()));
-                }
-            });
+            self.update_state(|state| state.settled_epoch = new_epoch.or(state.settled_epoch));
         }
     }
 }

@@ -10,18 +10,65 @@ use bulwark_types::{hold_table::MAX_WRITTEN_ENTRY_COUNT, ids::JobId};
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::HoldKeeper;
+use super::{HoldError, HoldKeeper, State};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
     timing::REPLICATION_TIMEOUT,
 };
 
+/// Returns `repeat` as it is once its key's job, which has `claim`, has ended. A key has one job.
+fn release_repeat(claim: &Claim, repeat: &Claim) -> Option<Arc<Claim>> {
+    if (repeat.shard, repeat.recovery_id) == (claim.shard, claim.recovery_id) {
+        (repeat.state == ClaimState::Submitted).then(|| repeat.with_state(ClaimState::Withdrawn))
+    } else {
+        // The job has replaced any that a recovery has lost.
+        (repeat.state <= ClaimState::Unknown && repeat.deadline < claim.deadline)
+            .then(|| repeat.with_state(ClaimState::Declined))
+    }
+}
+
+impl State {
+    /// Lists the unpublished claims of `job_id` and of the other submissions of its request, as `outcome` leaves them.
+    pub(super) fn list_settled_claims(
+        &self,
+        job_id: JobId,
+        outcome: JobOutcome,
+    ) -> Vec<Arc<Claim>> {
+        let state = match outcome {
+            JobOutcome::Approved => ClaimState::Approved,
+            JobOutcome::Declined => ClaimState::Declined,
+            JobOutcome::Live | JobOutcome::Unknown => return Vec::new(),
+        };
+        let mut claims = Vec::new();
+        for claim in self.store.list_job_claims(job_id) {
+            if !claim.is_changed() && !self.store.is_published(claim.id) {
+                claims.push(match claim.is_released() {
+                    true => claim.clone(),
+                    false => claim.with_state(state.clone()),
+                });
+            }
+            let repeats = (self.store.list_hold_claims(&claim.hold_id)).filter(|other| {
+                other.id.job_id != job_id
+                    && other
+                        .request_id
+                        .is_some_and(|id| Some(id) == claim.request_id)
+            });
+            claims.extend(repeats.filter_map(|repeat| release_repeat(claim, repeat)));
+        }
+        claims
+    }
+}
+
 impl HoldKeeper {
-    /// Releases a claim whose submission is refused, and has no copy in flight.
-    pub async fn release_refused_claim(&self, host: &impl Host, id: ClaimId) {
+    /// Releases a claim whose submission can no longer be admitted. After an error, a sibling may still count it.
+    pub async fn release_refused_claim(
+        &self,
+        host: &impl Host,
+        id: ClaimId,
+    ) -> Result<(), HoldError> {
         let Some(claim) = self.state.lock().store.get_claim(id).cloned() else {
-            return;
+            return Ok(());
         };
         // After a recovery, the shard stores the claim until it expires, and an agent can take its outcome for
         // unknown. Only a decline replaces both.
@@ -34,11 +81,12 @@ impl HoldKeeper {
         })];
         self.merge_claims(&claims);
         // No shard shows the refusal before the deadline, so it must outlast a restart.
-        let is_replicated = self.replicate_claims(host, &claims).await.is_ok();
+        self.replicate_claims(host, &claims).await?;
         // A fenced sibling can have the claim, and join before the deadline.
-        if is_replicated && !self.has_every_sibling(host) {
-            self.commit_changes(host, &claims).await.ok();
+        if !self.has_every_sibling(host) {
+            self.commit_changes(host, &claims).await?;
         }
+        Ok(())
     }
 
     /// Returns whether each of the bank's other agents has joined, and is not known to be fenced.
@@ -64,18 +112,7 @@ impl HoldKeeper {
     ) {
         let mut claims = Vec::new();
         for (job_id, outcome) in outcomes {
-            let new_state = match outcome {
-                JobOutcome::Approved => ClaimState::Approved,
-                JobOutcome::Declined => ClaimState::Declined,
-                JobOutcome::Live | JobOutcome::Unknown => continue,
-            };
-            let store = &self.state.lock().store;
-            let job_claims = (store.list_job_claims(job_id))
-                .filter(|claim| !claim.is_changed() && !store.is_published(claim.id));
-            claims.extend(job_claims.map(|claim| match claim.is_released() {
-                true => claim.clone(),
-                false => claim.with_state(new_state.clone()),
-            }));
+            claims.extend(self.state.lock().list_settled_claims(job_id, outcome));
         }
         if claims.is_empty() {
             return;

@@ -1,6 +1,6 @@
 //! Takes claims to this agent's file and to its siblings' files.
 
-use std::{mem::take, sync::Arc};
+use std::{mem::take, pin::pin, sync::Arc};
 
 use bulwark_types::{
     hold_table::{AgentEpochs, HoldRegister},
@@ -12,9 +12,9 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{HoldError, HoldKeeper};
+use super::{HoldError, HoldKeeper, State};
 use crate::{
-    claim::{Claim, ClaimId},
+    claim::{Claim, ClaimId, ClaimState},
     file::{FileWrite, Frame},
     host::Host,
     timing::{FENCE_TIMEOUT, REPLICATION_TIMEOUT, RETRY_DELAY, SYNC_INTERVAL},
@@ -26,6 +26,7 @@ const MIN_OBSOLETE_RECORD_COUNT: usize = 4096;
 /// A request between agents of one bank. It travels over TLS.
 #[derive(Serialize, Deserialize)]
 pub(super) enum SiblingMessage {
+    /// The [`Reply`] has the funded claims of the holds to which `claims` add one.
     Store {
         claims: Vec<Arc<Claim>>,
         /// Whether the receiver answers only once its file has the claims.
@@ -35,9 +36,35 @@ pub(super) enum SiblingMessage {
     List { after: Option<ClaimId> },
     /// The sender's register after its join, so that no shard has to refuse a claim for lack of it.
     Joined(Box<HoldRegister>),
+    /// Aborts the undecided changes of the hold with this ID. The [`Reply`] has its changed claims.
+    Prepare(String),
+    /// The [`Reply`] has the claims with these IDs.
+    Get(Vec<ClaimId>),
+    /// Asks whether the fenced agent with this index would confirm the receiver's claims in time.
+    Probe(u8),
 }
 
-fn encode_message(claims: &[Arc<Claim>], needs_sync: bool) -> Bytes {
+/// What the sender of a [`SiblingMessage`] may lack.
+#[derive(Serialize, Deserialize)]
+struct Reply {
+    claims: Vec<Arc<Claim>>,
+    register: Option<HoldRegister>,
+}
+
+impl State {
+    pub(super) fn encode_reply<'a>(
+        &self,
+        claims: impl Iterator<Item = &'a Arc<Claim>>,
+        has_register: bool,
+    ) -> Bytes {
+        wire::encode(&Reply {
+            claims: claims.cloned().collect(),
+            register: has_register.then(|| self.membership.get_register().clone()),
+        })
+    }
+}
+
+pub(super) fn encode_message(claims: &[Arc<Claim>], needs_sync: bool) -> Bytes {
     let claims = claims.to_vec();
     wire::encode(&SiblingMessage::Store { claims, needs_sync })
 }
@@ -52,24 +79,31 @@ impl HoldKeeper {
 
     /// Returns once all that was in memory is durable. It waits while the disk fails.
     pub(super) async fn sync_file(&self) {
-        let (number, mut durable) = (self.request_write(), self.durable_write_count.subscribe());
-        drop(durable.wait_for(|&count| count >= number).await);
+        let number = self.request_write();
+        let is_durable = |state: &mut State| (state.durable_write_count >= number).then_some(());
+        self.wait_for_event(&self.durable_writes, is_durable).await
     }
 
     pub(super) async fn write_file_forever(&self, host: &impl Host) {
         let mut requests = self.requested_write_count.subscribe();
         // `None` if the next write must replace the file, whose end may be torn.
         let mut record_count: Option<usize> = None;
-        let mut number = 0;
-        let mut written_join = self.state.lock().membership.get_join().cloned();
+        let (mut number, mut last_nonce) = (0, None);
+        let get_membership = |State { membership, .. }: &State| {
+            (
+                membership.get_join().cloned(),
+                membership.get_complete_fences().clone(),
+            )
+        };
+        let mut written_membership = get_membership(&self.state.lock());
         loop {
             let request = requests.wait_for(|&count| count > number);
             let is_requested = timeout(SYNC_INTERVAL, request).await.is_ok();
             let write = {
                 let state = &mut *self.state.lock();
-                let join = state.membership.get_join().cloned();
+                let membership = get_membership(state);
                 let mut claims = take(&mut state.unwritten_claims);
-                let has_change = !claims.is_empty() || join != written_join;
+                let has_change = !claims.is_empty() || membership != written_membership;
                 if !(is_requested || has_change) && state.write_error.is_none() {
                     continue;
                 }
@@ -81,25 +115,39 @@ impl HoldKeeper {
                 }
                 record_count = Some(record_count.unwrap_or(0) + claims.len() + 1);
                 state.write_count += 1;
-                (number, written_join) = (state.write_count, join.clone());
+                (number, written_membership) = (state.write_count, membership.clone());
+                let ((join, fences), nonce) = (membership, host.create_rng().random());
                 FileWrite {
                     is_replacement,
                     frame: Frame {
                         claims,
                         cursors: state.cursors.clone(),
                         join,
+                        fences,
+                        previous_nonce: last_nonce.replace(nonce).filter(|_| !is_replacement),
                     },
                     secret: host.get_secret(),
-                    nonce: host.create_rng().random(),
+                    nonce,
                 }
             };
-            let result = host.write_file(write).await;
+            let mut write = pin!(host.write_file(write));
+            let result = match timeout(REPLICATION_TIMEOUT, &mut write).await {
+                Ok(result) => result,
+                Err(_) => {
+                    let error = format!(
+                        "a write of the file of the holds has taken over {REPLICATION_TIMEOUT:?}"
+                    );
+                    self.update_state(|state| state.write_error = Some(error));
+                    write.await
+                }
+            };
             self.update_state(|state| {
                 state.write_error = (result.as_ref().err())
                     .map(|error| format!("the file of the holds cannot be written: {error}"));
             });
             if result.is_ok() {
-                self.durable_write_count.send_replace(number);
+                self.state.lock().durable_write_count = number;
+                self.durable_writes.notify_waiters();
             } else {
                 record_count = None;
                 sleep(SYNC_INTERVAL).await;
@@ -108,7 +156,7 @@ impl HoldKeeper {
     }
 
     /// Answers the `message` of one of the bank's own agents. Returns `None` unless it is stored.
-    pub async fn answer_sibling(&self, message: &[u8]) -> Option<Bytes> {
+    pub async fn answer_sibling(&self, host: &impl Host, message: &[u8]) -> Option<Bytes> {
         match wire::decode(message).ok()? {
             SiblingMessage::List { after } => Some(self.encode_claim_page(after)),
             SiblingMessage::Joined(register) => {
@@ -120,9 +168,40 @@ impl HoldKeeper {
                 if needs_sync {
                     timeout(REPLICATION_TIMEOUT, self.sync_file()).await.ok()?;
                 }
-                Some(Bytes::new())
+                let state = self.state.lock();
+                let funded_claims = (claims
+                    .iter()
+                    .filter(|claim| claim.state == ClaimState::Submitted))
+                .flat_map(|claim| state.store.list_hold_claims(&claim.hold_id))
+                .filter(|claim| claim.get_funding().is_some());
+                Some(state.encode_reply(funded_claims, false))
+            }
+            SiblingMessage::Prepare(hold_id) => Some(self.answer_preparation(&hold_id).await),
+            SiblingMessage::Get(ids) => {
+                let state = self.state.lock();
+                Some(state.encode_reply(
+                    ids.into_iter().filter_map(|id| state.store.get_claim(id)),
+                    false,
+                ))
+            }
+            SiblingMessage::Probe(index) => {
+                let reply = timeout(
+                    FENCE_TIMEOUT,
+                    host.call_sibling(index, encode_message(&[], true)),
+                );
+                Some(wire::encode(&matches!(reply.await, Ok(Some(_)))))
             }
         }
+    }
+
+    /// Returns `None` unless `bytes` are a [`Reply`].
+    pub(super) fn merge_reply(&self, bytes: &[u8]) -> Option<()> {
+        let reply: Reply = wire::decode(bytes).ok()?;
+        self.merge_claims(&reply.claims);
+        if let Some(register) = reply.register {
+            self.update_state(|state| state.membership.record_register(&register));
+        }
+        Some(())
     }
 
     pub(super) fn merge_claims(&self, claims: &[Arc<Claim>]) {
@@ -138,12 +217,15 @@ impl HoldKeeper {
         }
         let request_fence = || {
             if self.state.lock().membership.request_fence(index, epoch) {
-                self.changes.send_replace(());
+                self.changes.notify_waiters();
             }
         };
         let fence_time = Instant::now() + FENCE_TIMEOUT;
         let confirmation = async {
-            while host.call_sibling(index, message.clone()).await.is_none() {
+            while (host.call_sibling(index, message.clone()).await)
+                .and_then(|reply| self.merge_reply(&reply))
+                .is_none()
+            {
                 request_fence();
                 sleep(RETRY_DELAY).await;
             }
@@ -151,13 +233,15 @@ impl HoldKeeper {
         let fence = async {
             // The usual confirmation comes first, so that it costs no subscription.
             sleep(RETRY_DELAY).await;
-            let mut changes = self.changes.subscribe();
-            while !has_fenced() {
-                if Instant::now() < fence_time {
-                    drop(timeout_at(fence_time, changes.changed()).await);
+            loop {
+                let change = self.changes.notified();
+                if has_fenced() {
+                    return;
+                } else if Instant::now() < fence_time {
+                    drop(timeout_at(fence_time, change).await);
                 } else {
                     request_fence();
-                    drop(changes.changed().await);
+                    change.await;
                 }
             }
         };
@@ -179,47 +263,43 @@ impl HoldKeeper {
         (self.cover_sibling(host, index, epoch, encode_message(claims, false))).await
     }
 
-    /// Takes `claims`, which are in memory, to every agent that is not fenced. Returns the epochs that they cover.
-    pub(super) async fn replicate_claims(
+    /// Returns once each sibling has confirmed `message` or is fenced, with the epochs for which that holds.
+    pub(super) async fn cover_siblings(
         &self,
         host: &impl Host,
-        claims: &[Arc<Claim>],
+        message: Bytes,
     ) -> Result<AgentEpochs, HoldError> {
         let (epochs, siblings) = {
             let membership = &self.state.lock().membership;
             let siblings = Vec::from_iter(membership.list_siblings());
             (membership.get_known_epochs(), siblings)
         };
-        let deadline = Instant::now() + REPLICATION_TIMEOUT;
-        let write = async {
-            (timeout_at(deadline, self.sync_file()).await).map_err(|_| HoldError::NotWritten)
-        };
         let cover_sibling = async |index: u8| {
-            let (epoch, message) = (epochs[usize::from(index)], encode_message(claims, true));
-            (timeout_at(deadline, self.cover_sibling(host, index, epoch, message)).await)
+            let covering =
+                self.cover_sibling(host, index, epochs[usize::from(index)], message.clone());
+            (timeout(REPLICATION_TIMEOUT, covering).await)
                 .map_err(|_| HoldError::NotReplicated(index))
         };
         let mut coverings = Vec::new();
         for index in siblings {
             coverings.push(cover_sibling(index));
         }
-        try_join(write, try_join_all(coverings)).await?;
+        try_join_all(coverings).await?;
         Ok(epochs)
     }
 
-    /// Sends `claims` to `siblings` once. Returns whether all have answered within [`FENCE_TIMEOUT`].
-    pub(super) async fn send_claims(
+    /// Takes `claims`, which are in memory, to every agent that is not fenced. Returns the epochs that they cover.
+    pub(super) async fn replicate_claims(
         &self,
         host: &impl Host,
-        siblings: Vec<u8>,
         claims: &[Arc<Claim>],
-    ) -> bool {
-        let calls = Vec::from_iter(
-            (siblings.into_iter())
-                .map(|index| host.call_sibling(index, encode_message(claims, false))),
-        );
-        (timeout(FENCE_TIMEOUT, join_all(calls)).await)
-            .is_ok_and(|results| results.iter().all(Option::is_some))
+    ) -> Result<AgentEpochs, HoldError> {
+        let write = async {
+            (timeout(REPLICATION_TIMEOUT, self.sync_file()).await)
+                .map_err(|_| HoldError::NotWritten)
+        };
+        let covering = self.cover_siblings(host, encode_message(claims, true));
+        Ok(try_join(write, covering).await?.1)
     }
 
     /// Tells the unfenced siblings of states that each could also read from the ledger.
@@ -231,7 +311,9 @@ impl HoldKeeper {
             )
         };
         if !claims.is_empty() {
-            self.send_claims(host, siblings, claims).await;
+            let calls = (siblings.into_iter())
+                .map(|index| host.call_sibling(index, encode_message(claims, false)));
+            drop(timeout(FENCE_TIMEOUT, join_all(Vec::from_iter(calls))).await);
         }
     }
 }

@@ -1,9 +1,10 @@
-//! What a bank's own desk does with holds: it places, reads, funds and deletes them.
+//! What a bank's own desk does with holds: it places and reads them.
 
 use std::sync::Arc;
 
 use bulwark_types::{
-    hold_table::{AgentEpochs, ClaimWrite, HoldEntry, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
+    borrower_id::BorrowerId,
+    hold_table::{AgentEpochs, ClaimWrite, HoldEntry, HoldSync},
     ids::{JobId, ShardId},
     time::Timestamp,
 };
@@ -13,8 +14,9 @@ use tokio::time::timeout;
 
 use super::{HoldError, HoldKeeper, State};
 use crate::{
+    applicant::Applicant,
     cipher::build_entry,
-    claim::{Amounts, Claim, ClaimId, ClaimState, Funding, Hold},
+    claim::{Amounts, Claim, ClaimId, ClaimState, Hold},
     host::Host,
     timing::SILENCE_TIMEOUT,
 };
@@ -26,8 +28,10 @@ const MAX_PLACEMENT_COUNT: usize = 3;
 pub struct NewClaim {
     /// The desk's ID.
     pub hold_id: String,
-    /// The applicants, as they were submitted.
-    pub borrower_ids: Vec<String>,
+    /// Equal for all submissions of one idempotency key and body.
+    pub request_id: u64,
+    /// The borrower and the co-borrowers.
+    pub applicants: Vec<BorrowerId>,
     /// The new loan.
     pub amounts: Amounts,
     /// The public ID of the submission's job.
@@ -38,12 +42,6 @@ pub struct NewClaim {
     pub deadline: Timestamp,
     /// The ledger time at which its time to live ends.
     pub expires_at: Timestamp,
-}
-
-impl State {
-    fn has_funded_claim(&self, hold_id: &str) -> bool {
-        (self.store.list_hold_claims(hold_id)).any(|claim| claim.get_funding().is_some())
-    }
 }
 
 impl HoldKeeper {
@@ -76,11 +74,17 @@ impl HoldKeeper {
                 nonce: host.create_rng().random(),
             },
             hold_id: new_claim.hold_id,
-            borrower_ids: new_claim.borrower_ids,
+            request_id: Some(new_claim.request_id),
+            applicants: new_claim
+                .applicants
+                .iter()
+                .map(Applicant::from_id)
+                .collect(),
             amounts: new_claim.amounts,
             shard,
             deadline: new_claim.deadline,
             expires_at: new_claim.expires_at.max(new_claim.deadline),
+            version: 0,
             state: ClaimState::Submitted,
         });
         {
@@ -99,6 +103,10 @@ impl HoldKeeper {
                     entry: build_entry(&host.get_secret(), &admitted, &mut host.create_rng()),
                 };
                 Ok((claim.id, write))
+            }
+            Err(HoldError::Funded) => {
+                self.release_refused_claim(host, claim.id).await?;
+                Err(HoldError::Funded)
             }
             Err(error) => {
                 self.withdraw_claim(host, claim.id).await;
@@ -127,6 +135,10 @@ impl HoldKeeper {
             let replication = self.replicate_claims(host, std::slice::from_ref(&claim));
             let copy = self.write_copy(host, &claim, copy_shard);
             let (covered_epochs, epochs) = try_join(replication, copy).await?;
+            // The siblings' replies have a funding that this agent has missed.
+            if self.state.lock().has_funded_claim(&claim.hold_id) {
+                return Err(HoldError::Funded);
+            }
             let Some(epochs) = epochs else {
                 claim = claim.without_copy_shard();
                 self.merge_claims(std::slice::from_ref(&claim));
@@ -225,7 +237,7 @@ impl HoldKeeper {
     }
 
     /// Calls `read_state` with the ledger time, in a state that has every acknowledged claim and change.
-    async fn read_linearizably<T>(
+    pub(super) async fn read_linearizably<T>(
         &self,
         host: &impl Host,
         mut read_state: impl FnMut(&mut State, Timestamp) -> T,
@@ -238,28 +250,6 @@ impl HoldKeeper {
             (time > Timestamp::default()).then(|| read_state(state, time))
         };
         self.wait_for_catch_up(read_timed_state).await
-    }
-
-    /// Returns once `claims` outlast any disk, and every later vote has them.
-    pub(super) async fn commit_changes(
-        &self,
-        host: &impl Host,
-        claims: &[Arc<Claim>],
-    ) -> Result<(), HoldError> {
-        if claims.is_empty() {
-            return Err(HoldError::NotFound);
-        }
-        self.update_state(|state| claims.iter().for_each(|claim| state.merge_claim(claim)));
-        for claims in claims.chunks(MAX_WRITTEN_ENTRY_COUNT) {
-            let secret = host.get_secret();
-            let entries = Vec::from_iter(
-                (claims.iter()).map(|claim| build_entry(&secret, claim, &mut host.create_rng())),
-            );
-            // A join that this shard has yet to see reads the entries. Every other one is now known.
-            self.write_to_shards(host, entries).await?;
-            self.replicate_claims(host, claims).await?;
-        }
-        Ok(())
     }
 
     /// Returns the first `max_count` active holds whose IDs follow `after`.
@@ -278,63 +268,8 @@ impl HoldKeeper {
 
     /// Returns the active hold with `hold_id`.
     pub async fn get_hold(&self, host: &impl Host, hold_id: &str) -> Result<Hold, HoldError> {
-        let claims = self.read_linearizably(host, |state, time| {
-            let claims = state.store.list_hold_claims(hold_id);
-            Vec::from_iter(claims.filter(|claim| claim.is_active(time)).cloned())
-        });
+        let claims =
+            self.read_linearizably(host, |state, _| state.list_active_claims(host, hold_id));
         Hold::from_claims(claims.await?).ok_or(HoldError::NotFound)
-    }
-
-    /// Makes the active claims of `hold_id` count until a book from now on has `loan_id`, which defaults to that
-    /// of an earlier funding, or else to `hold_id`. A repeat changes nothing.
-    pub async fn fund_hold(
-        &self,
-        host: &impl Host,
-        hold_id: &str,
-        loan_id: Option<&str>,
-    ) -> Result<Hold, HoldError> {
-        let claims = self.read_linearizably(host, |state, time| {
-            let fundings =
-                (state.store.list_hold_claims(hold_id)).filter_map(|claim| claim.get_funding());
-            let former_loan_id = fundings.max().map(|funding| funding.loan_id.as_str());
-            let loan_id = loan_id.or(former_loan_id).unwrap_or(hold_id);
-            let fund_claim = |claim: &Arc<Claim>| {
-                let funded_at = match claim.get_funding() {
-                    Some(funding) if funding.loan_id == loan_id => funding.funded_at,
-                    Some(funding) => time.max(funding.funded_at.add_ms(1)),
-                    None => time,
-                };
-                let loan_id = loan_id.to_owned();
-                claim.with_state(ClaimState::Funded(Funding { funded_at, loan_id }))
-            };
-            let claims = state.store.list_hold_claims(hold_id);
-            Vec::from_iter(claims.filter(|claim| claim.is_active(time)).map(fund_claim))
-        });
-        let claims = claims.await?;
-        self.commit_changes(host, &claims).await?;
-        Hold::from_claims(claims).ok_or(HoldError::NotFound)
-    }
-
-    /// Releases the claims of `hold_id`. It fails for a funded hold, unless `includes_funded` is set.
-    pub async fn delete_hold(
-        &self,
-        host: &impl Host,
-        hold_id: &str,
-        includes_funded: bool,
-    ) -> Result<(), HoldError> {
-        let claims = self.read_linearizably(host, |state, time| {
-            if !includes_funded && state.has_funded_claim(hold_id) {
-                return Err(HoldError::Funded);
-            }
-            let claims = (state.store.list_hold_claims(hold_id))
-                .filter(|claim| claim.is_changed() || claim.is_active(time));
-            // An earlier deletion may have failed before it reached the shards or the siblings.
-            Ok(Vec::from_iter(claims.map(|claim| match claim.state {
-                ClaimState::Funded(_) => claim.with_state(ClaimState::Closed(time)),
-                ClaimState::Closed(_) => claim.clone(),
-                _ => claim.with_state(ClaimState::Deleted),
-            })))
-        });
-        self.commit_changes(host, &claims.await??).await
     }
 }

@@ -15,6 +15,7 @@ use super::{HoldKeeper, State};
 use crate::{
     cipher::{build_entry, decrypt_value},
     claim::{Claim, ClaimState},
+    format_v1::ClaimV1,
     host::Host,
     membership::Membership,
     timing::{CATCH_UP_TIMEOUT, JOIN_INTERVAL, RETRY_DELAY, SILENCE_TIMEOUT, SYNC_INTERVAL},
@@ -68,12 +69,12 @@ fn decrypt_page(
 ) -> Result<Vec<Arc<Claim>>, PageError> {
     let (secret, mut claims) = (host.get_secret(), Vec::new());
     for &(stored_at, ref ciphertext) in &page.entries {
-        match decrypt_value(&secret, ciphertext) {
+        match decrypt_value::<Claim, ClaimV1>(&secret, ciphertext) {
             None if !host.has_lost_secret_of(stored_at) => return Err(PageError::MissingSecret),
             None if stored_at > accepted_at.max(page.register.loss_accepted_at) => {
                 return Err(PageError::LostSecret(page.time.max(stored_at)));
             }
-            claim => claims.extend(claim),
+            claim => claims.extend(claim.map(Arc::new)),
         }
     }
     Ok(claims)

@@ -83,13 +83,22 @@ fn funded_hold_outlasts_its_expiry_and_every_disk_until_its_loan_is_booked() {
         first.run_check(request, Approved).await;
         let keeper = &first.keeper;
         keeper
-            .fund_hold(&first, "h-1", Some("mistyped"))
+            .fund_hold(&first, "h-1", Some("mistyped"), None)
             .await
             .unwrap();
-        let hold = keeper.fund_hold(&first, "h-1", Some("L-1")).await.unwrap();
-        assert!(keeper.fund_hold(&first, "h-1", Some("L-1")).await.unwrap() == hold);
+        let hold = keeper
+            .fund_hold(&first, "h-1", Some("L-1"), None)
+            .await
+            .unwrap();
+        assert!(
+            keeper
+                .fund_hold(&first, "h-1", Some("L-1"), None)
+                .await
+                .unwrap()
+                == hold
+        );
         assert_eq!(
-            keeper.delete_hold(&first, "h-1", false).await,
+            keeper.delete_hold(&first, "h-1", false, None).await,
             Err(HoldError::Funded)
         );
         assert_eq!(
@@ -100,7 +109,7 @@ fn funded_hold_outlasts_its_expiry_and_every_disk_until_its_loan_is_booked() {
         (0..2).for_each(|index| world.replace_file(index, Vec::new()));
         assert_eq!(world.get_process(1).count_cents(1).await, Some(700));
 
-        world.booked_loans.borrow_mut().insert("L-1".into());
+        world.book_loan("L-1");
         assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
         sleep_ms(2000).await;
         // The loan is paid off, and the hold must not return.
@@ -117,7 +126,8 @@ fn funded_hold_outlasts_its_expiry_and_every_disk_until_its_loan_is_booked() {
 fn deletion_is_idempotent_and_frees_the_id() {
     run_world(0, 2, 1, async |world| {
         let [first, second] = [0, 1].map(|index| world.get_process(index));
-        let delete_hold = async |force| second.keeper.delete_hold(&second, "h-1", force).await;
+        let delete_hold =
+            async |force| second.keeper.delete_hold(&second, "h-1", force, None).await;
         assert_eq!(delete_hold(false).await, Err(HoldError::NotFound));
         first.run_check(build_request("h-1", 700), Approved).await;
         assert_eq!(
@@ -125,11 +135,14 @@ fn deletion_is_idempotent_and_frees_the_id() {
             [Ok(()); 2]
         );
         assert_eq!(first.count_cents(0).await, Some(0));
-        assert!(first.keeper.fund_hold(&first, "h-1", Some("L")).await == Err(HoldError::NotFound));
+        assert!(
+            first.keeper.fund_hold(&first, "h-1", Some("L"), None).await
+                == Err(HoldError::NotFound)
+        );
         first.run_check(build_request("h-1", 20), Approved).await;
         first
             .keeper
-            .fund_hold(&first, "h-1", Some("L"))
+            .fund_hold(&first, "h-1", Some("L"), None)
             .await
             .unwrap();
         assert_eq!(second.count_cents(0).await, Some(20));
@@ -180,4 +193,66 @@ fn neither_a_shard_nor_a_disk_has_plaintext_and_no_shard_sees_a_verdict() {
     });
     assert_eq!(tables[0].entries.size(), 1);
     assert_eq!(tables[0], tables[1]);
+}
+
+#[test]
+fn hold_counts_after_the_template_of_its_spelling_is_removed() {
+    for (former_templates, submitted, templates, id, other_id) in [
+        (
+            &["9{9}", "cust-9{9}"][..],
+            "cust-123456789",
+            &["9{9}"][..],
+            "123456789",
+            "123456780",
+        ),
+        (
+            &["9{9}", "cust-9{9}"],
+            "123456789",
+            &["cust-9{9}"],
+            "cust-123456789",
+            "cust-123456780",
+        ),
+        (
+            &["cust-A{2}9{4}"],
+            "cust-AB0012",
+            &["id/A{2}9{6}"],
+            "id/AB000012",
+            "id/CD000012",
+        ),
+    ] {
+        run_world(0, 1, 1, async |world| {
+            let process = world.get_process(0);
+            *world.schemes.borrow_mut() = IdSchemes::from_templates(former_templates).unwrap();
+            let request = Request {
+                borrower_ids: &[submitted],
+                ..build_request("h-1", 700)
+            };
+            process.run_check(request, Approved).await;
+            *world.schemes.borrow_mut() = IdSchemes::from_templates(templates).unwrap();
+            assert_eq!(
+                process.cast_vote(0, &[id], None).await,
+                Some(vec![700]),
+                "{id}"
+            );
+            assert_eq!(
+                process.cast_vote(0, &[other_id], None).await,
+                Some(vec![]),
+                "{id}"
+            );
+        })
+    }
+}
+
+#[test]
+fn length_of_an_entry_does_not_depend_on_the_amounts() {
+    for length in 1..160 {
+        let byte_counts = [1, 1 << 40].map(|cents| {
+            run_world(0, 1, 1, async |world| {
+                let (process, hold_id) = (world.get_process(0), "h".repeat(length));
+                let submission = process.place_claim(build_request(&hold_id, cents)).await;
+                submission.unwrap().write.entry.ciphertext.len()
+            })
+        });
+        assert_eq!(byte_counts[0], byte_counts[1], "{length}");
+    }
 }

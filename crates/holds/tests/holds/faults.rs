@@ -25,7 +25,10 @@ fn agents_that_restart_during_a_shard_outage_count_its_holds_and_take_more() {
             let last = world.get_process(agent_count - 1);
             assert_eq!(last.count_cents(0).await, Some(700));
             last.run_check(build_request("h-2", 20), Approved).await;
-            last.keeper.delete_hold(&last, "h-1", false).await.unwrap();
+            last.keeper
+                .delete_hold(&last, "h-1", false, None)
+                .await
+                .unwrap();
             assert_eq!(world.get_process(0).count_cents(0).await, Some(20));
         })
     }
@@ -142,12 +145,12 @@ fn recovered_shard_gets_its_lost_holds_again_while_another_shard_is_down() {
             .unwrap();
         process
             .keeper
-            .fund_hold(&process, "funded", Some("L"))
+            .fund_hold(&process, "funded", Some("L"), None)
             .await
             .unwrap();
         process
             .keeper
-            .delete_hold(&process, "deleted", false)
+            .delete_hold(&process, "deleted", false, None)
             .await
             .unwrap();
         world.set_shard_down(1, true);
@@ -243,5 +246,92 @@ fn agent_that_has_not_heard_of_its_fence_gets_no_vote_in_an_added_shard() {
         world.cut_links.borrow_mut().clear();
         sleep_ms(5000).await;
         assert_eq!(second.count_cents(1).await, Some(700));
+    })
+}
+
+#[test]
+fn file_that_has_lost_its_start_is_completed_from_the_shards() {
+    run_world(0, 1, 1, async |world| {
+        let process = world.get_process(0);
+        process.run_check(build_request("h-1", 700), Approved).await;
+        sleep_ms(3000).await;
+        world.agents.borrow_mut()[0].file.clear();
+        process.run_check(build_request("h-2", 20), Approved).await;
+        world.restart_agent(0);
+        assert_eq!(world.get_process(0).count_cents(0).await, Some(720));
+    })
+}
+
+#[test]
+fn slow_disks_never_leave_a_bank_without_a_vote() {
+    for is_first_slow in [false, true] {
+        run_world(0, 2, 1, async |world| {
+            let processes = [0, 1].map(|index| world.get_process(index));
+            world.agents.borrow_mut()[0].sync_delay_ms = if is_first_slow { 300 } else { 0 };
+            world.agents.borrow_mut()[1].sync_delay_ms = 300;
+            let race =
+                (processes.iter()).map(|process| process.place_claim(build_request("race", 0)));
+            futures::future::join_all(race).await;
+            sleep_ms(5000).await;
+            let votes =
+                futures::future::join_all(processes.iter().map(|process| process.count_cents(0)))
+                    .await;
+            let voter = votes.iter().position(Option::is_some).unwrap() as u8;
+            world
+                .get_process(voter)
+                .run_check(build_request("h-1", 700), Approved)
+                .await;
+            world.crash_agent(voter);
+            sleep_ms(2000).await;
+            assert_eq!(world.get_process(1 - voter).count_cents(0).await, Some(700));
+        })
+    }
+}
+
+#[test]
+fn write_that_hangs_is_a_fault_until_it_ends() {
+    run_world(0, 1, 1, async |world| {
+        let process = world.get_process(0);
+        world.agents.borrow_mut()[0].sync_delay_ms = 60_000;
+        let error = process.place_claim(build_request("h-1", 1)).await.err();
+        assert_eq!(error, Some(HoldError::NotWritten));
+        sleep_ms(100).await;
+        let fault = process.keeper.wait_for_start().await.unwrap();
+        assert!(fault.contains("file of the holds"), "{fault}");
+        world.agents.borrow_mut()[0].sync_delay_ms = 0;
+        assert_eq!(process.keeper.watch_fault(Some(&fault)).await, None);
+    })
+}
+
+#[test]
+fn agent_that_its_sibling_cannot_call_stays_fenced() {
+    run_world(0, 2, 1, async |world| {
+        let first = world.get_process(0);
+        world.blocked_calls.borrow_mut().insert((0, Node::Agent(1)));
+        for index in 0..10 {
+            let submission = first
+                .place_claim(build_request(&index.to_string(), 1))
+                .await
+                .unwrap();
+            sleep_ms(1500).await;
+            assert!(world.admit_job(&submission), "{index}");
+        }
+    })
+}
+
+#[test]
+fn fence_outlasts_a_restart_during_a_shard_outage() {
+    run_world(0, 2, 2, async |world| {
+        world.crash_agent(1);
+        world
+            .get_process(0)
+            .run_check(build_request("h-1", 700), Approved)
+            .await;
+        sleep_ms(2000).await;
+        world.set_shard_down(1, true);
+        world.restart_agent(0);
+        let first = world.get_process(0);
+        first.run_check(build_request("h-2", 20), Approved).await;
+        assert_eq!(first.count_cents(0).await, Some(720));
     })
 }

@@ -62,12 +62,12 @@ fn funding_outlasts_an_older_file_and_the_outage_of_any_shard() {
             process.run_check(request, Approved).await;
             let file = world.read_file(0);
             (0..2).for_each(|shard| set_link_cut(world, 0, Node::Shard(shard), true));
-            let result = process.keeper.fund_hold(&process, "h-1", None).await;
+            let result = process.keeper.fund_hold(&process, "h-1", None, None).await;
             assert_eq!(result.err(), Some(HoldError::NoShard));
             set_link_cut(world, 0, Node::Shard(1), false);
             process
                 .keeper
-                .fund_hold(&process, "h-1", None)
+                .fund_hold(&process, "h-1", None, None)
                 .await
                 .unwrap();
             world.crash_agent(0);

@@ -1,7 +1,9 @@
 //! Random claims, votes, fundings and deletions under crashes, lost and older disks, partitions, and added and retired shards.
 //! Each claim has its own hold, and its index as its amount, so a vote shows exactly which ones it counts.
 
-use std::{cell::RefCell, rc::Rc};
+mod life_cycle;
+
+use std::{cell::RefCell, ops::Range, rc::Rc};
 
 use bulwark_holds::JobOutcome;
 use bulwark_types::{ids::ShardId, time::Timestamp};
@@ -55,6 +57,15 @@ struct Model {
 }
 
 impl Model {
+    fn new(world: &Rc<World>, has_recoveries: bool) -> Self {
+        Self {
+            world: world.clone(),
+            history: Rc::default(),
+            old_files: Rc::default(),
+            backups: has_recoveries.then(Rc::default),
+        }
+    }
+
     fn take_tick(&self) -> u64 {
         let mut history = self.history.borrow_mut();
         history.tick += 1;
@@ -96,6 +107,7 @@ impl Model {
             cents: index as u64,
             shard,
             ttl_ms,
+            request_id: None,
         };
         let Ok(submission) = process.place_claim(request).await else {
             return;
@@ -124,7 +136,7 @@ impl Model {
         if job.await.unwrap() {
             keeper.follow_job(&process, job_id, 0).await;
         } else if world.draw_below(2) == 0 {
-            keeper.release_refused_claim(&process, claim_id).await;
+            keeper.release_refused_claim(&process, claim_id).await.ok();
             keeper.is_claim_outdated(shard, &write).await;
         }
     }
@@ -153,7 +165,7 @@ impl Model {
         let (keeper, id) = (&process.keeper, &index.to_string());
         if self.world.draw_below(2) == 0 {
             self.update_claim(index, |claim, _| claim.has_funding_started = true);
-            if keeper.fund_hold(&process, id, None).await.is_ok() {
+            if keeper.fund_hold(&process, id, None, None).await.is_ok() {
                 self.update_claim(index, |claim, tick| {
                     claim.funded_at = claim.funded_at.or(tick)
                 });
@@ -162,7 +174,7 @@ impl Model {
             self.update_claim(index, |claim, tick| {
                 claim.deletion_started_at = claim.deletion_started_at.or(tick)
             });
-            if keeper.delete_hold(&process, id, false).await.is_ok() {
+            if keeper.delete_hold(&process, id, false, None).await.is_ok() {
                 self.update_claim(index, |claim, tick| {
                     claim.deleted_at = claim.deleted_at.or(tick)
                 });
@@ -249,12 +261,7 @@ fn find_expected_count(claim: &ClaimHistory, vote: &VoteHistory) -> Option<bool>
 
 /// Returns the number of pairs of a vote and a claim that it had to count.
 async fn run_model(world: &Rc<World>, seed: u64, has_recoveries: bool) -> usize {
-    let model = Model {
-        world: world.clone(),
-        history: Rc::default(),
-        old_files: Rc::default(),
-        backups: has_recoveries.then(Rc::default),
-    };
+    let model = Model::new(world, has_recoveries);
     world.has_long_delays.set(true);
     for _ in 0..STEP_COUNT {
         sleep_ms(world.draw_below(50) as u64).await;
@@ -319,10 +326,14 @@ async fn run_model(world: &Rc<World>, seed: u64, has_recoveries: bool) -> usize 
     counted_count
 }
 
-fn run_seeds(has_recoveries: bool) {
+fn read_seeds() -> Range<u64> {
     let range = std::env::var("SIMULATION_SEEDS").unwrap_or("0..120".into());
     let (start, end) = range.split_once("..").unwrap();
-    let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+fn run_seeds(has_recoveries: bool) {
+    let seeds = read_seeds();
     let run_seed = |seed: u64| {
         let (agent_count, shard_count) = (1 + seed % 3, 1 + seed / 3 % 2);
         let test = async |world: &Rc<World>| run_model(world, seed, has_recoveries).await;

@@ -25,7 +25,9 @@ async fn approve_second_claim(world: &Rc<World>) {
     let (first, request) = (world.get_process(0), build_request("h-1", 700));
     let refused = first.place_claim(request).await.unwrap();
     cut_agents(world);
-    (first.keeper.release_refused_claim(&first, refused.claim_id)).await;
+    (first.keeper.release_refused_claim(&first, refused.claim_id))
+        .await
+        .unwrap();
     let admitted = (first.place_job_claim(request, refused.job_id, refused.deadline)).await;
     let admitted = admitted.unwrap();
     assert!(world.admit_job(&admitted));
@@ -43,7 +45,7 @@ fn deletion_ends_a_refused_claim_that_a_sibling_took_for_the_approved_one() {
         let first = world.get_process(0);
         first
             .keeper
-            .delete_hold(&first, "h-1", false)
+            .delete_hold(&first, "h-1", false, None)
             .await
             .unwrap();
         for _ in 0..2 {
@@ -61,9 +63,13 @@ fn booking_ends_a_refused_claim_that_a_sibling_took_for_the_approved_one() {
     run_world(0, 2, 1, async |world| {
         approve_second_claim(world).await;
         let [first, second] = [0, 1].map(|index| world.get_process(index));
-        first.keeper.fund_hold(&first, "h-1", None).await.unwrap();
+        first
+            .keeper
+            .fund_hold(&first, "h-1", None, None)
+            .await
+            .unwrap();
         assert_eq!(second.count_cents(0).await, Some(700));
-        world.booked_loans.borrow_mut().insert("h-1".into());
+        world.book_loan("h-1");
         assert_eq!(second.count_cents(0).await, Some(0));
     })
 }
@@ -174,7 +180,8 @@ fn sibling_that_misses_a_refusal_does_not_count_its_claim() {
         (first
             .keeper
             .release_refused_claim(&first, submission.claim_id))
-        .await;
+        .await
+        .unwrap();
         assert_eq!(second.count_cents(0).await, None);
         world.restart_agent(0);
         assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
@@ -194,7 +201,9 @@ fn refusal_ends_a_claim_that_a_recovery_has_overtaken() {
             world.recover_shard(0, &backup);
             sleep_ms(refusal_delay_ms).await;
             assert_eq!(first.count_cents(0).await, Some(700));
-            (first.keeper.release_refused_claim(&first, refused.claim_id)).await;
+            (first.keeper.release_refused_claim(&first, refused.claim_id))
+                .await
+                .unwrap();
             for _ in 0..2 {
                 for index in 0..2 {
                     assert_eq!(world.get_process(index).count_cents(0).await, Some(0));
@@ -203,6 +212,67 @@ fn refusal_ends_a_claim_that_a_recovery_has_overtaken() {
                 (0..2).for_each(|index| world.restart_agent(index));
                 sleep_ms(5000).await;
             }
+        })
+    }
+}
+
+#[test]
+fn end_of_a_job_releases_the_other_claims_of_its_request() {
+    for is_recovered in [false, true] {
+        run_world(0, 2, 1, async |world| {
+            let (first, backup) = (world.get_process(0), world.shards.borrow()[0].clone());
+            let request = Request {
+                request_id: Some(1),
+                ..build_request("h-1", 700)
+            };
+            first.place_claim(request).await.unwrap();
+            if is_recovered {
+                world.recover_shard(0, &backup);
+                sleep_ms(10_000).await;
+            }
+            let other = first.place_claim(build_request("h-1", 20)).await.unwrap();
+            assert!(world.admit_job(&other));
+            world.get_process(1).run_check(request, Declined).await;
+            for index in 0..2 {
+                assert_eq!(world.get_process(index).count_cents(0).await, Some(20));
+            }
+        })
+    }
+}
+
+#[test]
+fn refusal_that_a_sibling_can_lack_is_an_error() {
+    run_world(0, 2, 2, async |world| {
+        let first = world.get_process(0);
+        let submission = first.place_claim(build_request("h-1", 700)).await.unwrap();
+        cut_agents(world);
+        world.set_shard_down(1, true);
+        let result = (first
+            .keeper
+            .release_refused_claim(&first, submission.claim_id))
+        .await;
+        assert_eq!(result, Err(HoldError::NotReplicated(1)));
+    })
+}
+
+#[test]
+fn agent_without_its_file_gets_a_removed_jobs_decline_from_its_sibling() {
+    for is_sibling_late in [false, true] {
+        run_world(0, 2, 1, async |world| {
+            world
+                .get_process(0)
+                .run_check(build_request("h-1", 700), Declined)
+                .await;
+            sleep_ms(10_000).await;
+            world.shards.borrow_mut()[0].jobs.clear();
+            world.replace_file(0, Vec::new());
+            if is_sibling_late {
+                world.crash_agent(1);
+                sleep_ms(5000).await;
+                world.restart_agent(1);
+                sleep_ms(2000).await;
+            }
+            assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
         })
     }
 }

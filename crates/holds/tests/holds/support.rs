@@ -10,10 +10,10 @@ use std::{
 };
 
 use bulwark_holds::{
-    ClaimId, FileWrite, Funding, HoldError, HoldKeeper, Host, JobOutcome, NewClaim,
+    BookedLoans, ClaimId, FileWrite, FundedLoan, HoldError, HoldKeeper, Host, JobOutcome, NewClaim,
 };
 use bulwark_types::{
-    borrower_id::{IdSchemes, PositionQuery},
+    borrower_id::{BorrowerId, IdSchemes, PositionQuery},
     hold_table::{ClaimWrite, HoldPage, HoldSync, HoldTable},
     ids::{JobId, ShardId},
     keys::RootSecret,
@@ -51,6 +51,7 @@ pub struct TestShard {
 pub struct TestAgent {
     pub file: Vec<u8>,
     pub is_disk_full: bool,
+    pub sync_delay_ms: u64,
     keeper: Option<Rc<HoldKeeper>>,
     tasks: Vec<AbortHandle>,
 }
@@ -64,12 +65,18 @@ pub struct World {
     pub agents: RefCell<Vec<TestAgent>>,
     /// The pairs that cannot reach each other. An agent comes first.
     pub cut_links: RefCell<BTreeSet<(Node, Node)>>,
-    pub booked_loans: RefCell<BTreeSet<String>>,
+    /// The callers and the callees of the agents' calls that are lost in one direction only.
+    pub blocked_calls: RefCell<BTreeSet<(u8, Node)>>,
+    /// The time of each loan's booking.
+    pub booked_loans: RefCell<BTreeMap<String, Timestamp>>,
+    /// `None` while the agents follow a current book.
+    pub book_as_of: Cell<Option<Timestamp>>,
     /// Whether some messages take most of a second.
     pub has_long_delays: Cell<bool>,
     /// What a starting agent knows.
     first_shard_count: u16,
     started_at: Instant,
+    skipped_ms: Cell<u64>,
 }
 
 /// Runs `test` in virtual time, once all agents have joined.
@@ -93,10 +100,13 @@ pub fn run_world<T>(
             shards: vec![TestShard::default(); shard_count.into()].into(),
             agents: Vec::from_iter((0..agent_count).map(|_| TestAgent::default())).into(),
             cut_links: Default::default(),
+            blocked_calls: Default::default(),
             booked_loans: Default::default(),
+            book_as_of: None.into(),
             has_long_delays: false.into(),
             first_shard_count: shard_count,
             started_at: Instant::now(),
+            skipped_ms: 0.into(),
         });
         (0..agent_count).for_each(|index| world.restart_agent(index));
         sleep_ms(1000).await;
@@ -125,6 +135,8 @@ pub struct Request<'a> {
     pub cents: u64,
     pub shard: u16,
     pub ttl_ms: u64,
+    /// `None` for a new idempotency key.
+    pub request_id: Option<u64>,
 }
 
 pub fn build_request(hold_id: &str, cents: u64) -> Request<'_> {
@@ -134,12 +146,18 @@ pub fn build_request(hold_id: &str, cents: u64) -> Request<'_> {
         cents,
         shard: 0,
         ttl_ms: HOUR_MS,
+        request_id: None,
     }
 }
 
 impl World {
     pub fn get_time(&self) -> Timestamp {
-        START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64)
+        START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64 + self.skipped_ms.get())
+    }
+
+    /// Advances ledger time without running the periodic tasks.
+    pub fn skip_time(&self, duration_ms: u64) {
+        self.skipped_ms.set(self.skipped_ms.get() + duration_ms);
     }
 
     pub fn draw_below(&self, end: usize) -> usize {
@@ -157,7 +175,30 @@ impl World {
             Node::Shard(shard) => !self.shards.borrow()[usize::from(shard)].is_down,
         };
         let link = (Node::Agent(index).min(node), Node::Agent(index).max(node));
-        is_running && !self.cut_links.borrow().contains(&link)
+        is_running
+            && !self.cut_links.borrow().contains(&link)
+            && !self.blocked_calls.borrow().contains(&(index, node))
+    }
+
+    pub fn book_loan(&self, loan_id: &str) {
+        (self.booked_loans.borrow_mut().entry(loan_id.into())).or_insert(self.get_time());
+    }
+
+    /// Returns whether the book in use has `loan_id`.
+    pub fn has_loan(&self, loan_id: &str) -> bool {
+        let as_of = self.book_as_of.get().unwrap_or(self.get_time());
+        (self.booked_loans.borrow().get(loan_id)).is_some_and(|&time| time <= as_of)
+    }
+
+    pub fn read_book<'a>(&self, loans: impl IntoIterator<Item = &'a FundedLoan>) -> BookedLoans {
+        let as_of = self.book_as_of.get();
+        let is_booked = |FundedLoan { funding, .. }: &FundedLoan| {
+            self.has_loan(&funding.loan_id) && as_of.is_none_or(|as_of| as_of >= funding.funded_at)
+        };
+        BookedLoans {
+            is_booked: loans.into_iter().map(is_booked).collect(),
+            as_of,
+        }
     }
 
     pub fn set_shard_down(&self, shard: usize, is_down: bool) {
@@ -279,6 +320,11 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn parse_ids(&self, ids: &[&str]) -> Vec<BorrowerId> {
+        let schemes = self.world.schemes.borrow();
+        Vec::from_iter(ids.iter().map(|id| schemes.parse_request(id).unwrap()))
+    }
+
     pub async fn place_claim(&self, request: Request<'_>) -> Result<Submission, HoldError> {
         let job_id = JobId(self.create_rng().random()).with_shard(ShardId(request.shard));
         let deadline = self.world.get_time().add_ms(TIMEOUT_MS);
@@ -294,7 +340,9 @@ impl Process {
         let time = deadline.subtract_ms(TIMEOUT_MS);
         let claim = NewClaim {
             hold_id: request.hold_id.into(),
-            borrower_ids: (request.borrower_ids.iter().map(|&id| id.into())).collect(),
+            request_id: (request.request_id)
+                .unwrap_or(u64::from_le_bytes(*job_id.0.first_chunk().unwrap())),
+            applicants: self.parse_ids(request.borrower_ids),
             amounts: [request.cents, request.cents / 100, 0],
             job_id,
             shard: ShardId(request.shard),
@@ -327,32 +375,45 @@ impl Process {
         borrower_ids: &[&str],
         own_job_id: Option<JobId>,
     ) -> Option<Vec<u64>> {
-        let (world, schemes) = (&self.world, self.world.schemes.borrow().clone());
-        let ids = Vec::from_iter(
-            borrower_ids
-                .iter()
-                .map(|id| schemes.parse_request(id).unwrap()),
-        );
+        let ids = self.parse_ids(borrower_ids);
         let rows = [PositionQuery {
             applicants: &ids,
             own_job_id,
         }];
+        let (amounts, ()) = self.cast_votes(shard, &rows, || ()).await?;
+        Some(amounts.into_iter().map(|(_, cents)| cents).collect())
+    }
+
+    /// Like [`Self::cast_vote`], with each hold's row index. It calls `read_book` with the book that it uses.
+    pub async fn cast_votes<T>(
+        &self,
+        shard: u16,
+        rows: &[PositionQuery<'_>],
+        read_book: impl FnOnce() -> T,
+    ) -> Option<(Vec<(usize, u64)>, T)> {
+        let (world, schemes) = (&self.world, self.world.schemes.borrow().clone());
         let history = (
             ShardId(shard),
             world.shards.borrow()[usize::from(shard)].recovery_id,
         );
-        let claims = (self.keeper).find_held_claims(history, &rows, &schemes, world.get_time());
+        let claims = (self.keeper).find_held_claims(history, rows, &schemes, world.get_time());
         let claims = claims.await.ok()?;
-        let fundings = Vec::from_iter(claims.list_fundings());
-        let (is_booked, epoch) = (self.find_booked_loans(&fundings).await?, claims.epoch);
-        let amounts = claims.list_amounts(&is_booked).into_iter();
+        let (book, epoch) = (world.read_book(claims.list_loans()), claims.epoch);
+        let (amounts, output) = (claims.list_amounts(&book).into_iter(), read_book());
         world.delay_message().await;
         let shard = &world.shards.borrow()[usize::from(shard)];
         // A recovery ends every batch.
         (!shard.is_down
             && shard.recovery_id == history.1
             && shard.table.register.admits_vote(self.index, epoch))
-        .then(|| amounts.map(|(_, amounts)| amounts[0]).collect())
+        .then(|| {
+            (
+                amounts
+                    .map(|(index, amounts)| (index, amounts[0]))
+                    .collect(),
+                output,
+            )
+        })
     }
 
     /// Returns what a vote in `shard` adds to the balance of borrower `b-1`.
@@ -421,7 +482,7 @@ impl Host for Process {
                 &mut world.shards.borrow_mut()[usize::from(id.0)],
                 world.get_time(),
             );
-            shard.table.remove_expired_entries(time);
+            shard.table.remove_expired_entries(time, usize::MAX);
             shard.table.register.merge_register(&request.register);
             (shard.table.register.retired_shards).extend(imported_histories.iter().map(|h| h.0));
             (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time));
@@ -455,21 +516,17 @@ impl Host for Process {
 
     async fn call_sibling(&self, index: u8, message: Bytes) -> Option<Bytes> {
         let handle_request = move |world: Rc<World>| {
-            let keeper = world.get_process(index).keeper;
-            let task = spawn_local(async move { keeper.answer_sibling(&message).await });
+            let process = world.get_process(index);
+            let task =
+                spawn_local(async move { process.keeper.answer_sibling(&process, &message).await });
             (world.agents.borrow_mut()[usize::from(index)].tasks).push(task.abort_handle());
             task
         };
         self.call_node(Node::Agent(index), handle_request).await
     }
 
-    async fn find_booked_loans(&self, fundings: &[&Funding]) -> Option<Vec<bool>> {
-        let loans = self.world.booked_loans.borrow();
-        Some(Vec::from_iter(
-            fundings
-                .iter()
-                .map(|funding| loans.contains(&funding.loan_id)),
-        ))
+    async fn find_booked_loans(&self, loans: &[FundedLoan]) -> Option<BookedLoans> {
+        Some(self.world.read_book(loans))
     }
 
     async fn write_file(&self, write: FileWrite) -> io::Result<()> {
@@ -484,6 +541,10 @@ impl Host for Process {
             get_agent().file.extend(head);
         }
         self.world.delay_message().await;
+        let delay_ms = get_agent().sync_delay_ms;
+        if delay_ms > 0 {
+            sleep_ms(delay_ms).await;
+        }
         if get_agent().is_disk_full {
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -11,12 +11,14 @@ use bulwark_types::{
 
 use super::LedgerState;
 
-/// About 900,000 entries. This and the next limit are part of the stored format.
+/// About 840,000 entries. This and the next limit are part of the stored format.
 const MAX_SHARD_BYTES: u64 = 256 << 20;
 /// A bank below this size is served even if the others have filled the shard.
 const RESERVED_BANK_BYTES: u64 = 2 << 20;
 /// Fundings and deletions have this multiple of both limits, since a loan is funded whatever the ledger says.
 const CHANGE_LIMIT_FACTOR: u64 = 2;
+/// Most entries that one log entry deletes, from version 7 on. All deletions of a day expire together.
+const MAX_EXPIRED_ENTRY_COUNT: usize = 512;
 
 /// Why a job is not admitted with its claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -91,9 +93,14 @@ impl LedgerState {
     }
 
     pub(super) fn expire_holds(&mut self) {
+        let mut max_count = match self.parameters.version >= 7 {
+            true => MAX_EXPIRED_ENTRY_COUNT,
+            false => usize::MAX,
+        };
         for bank in self.banks.values_mut() {
-            if bank.holds.find_expired_entry(self.time).is_some() {
-                Arc::make_mut(&mut bank.holds).remove_expired_entries(self.time);
+            if max_count > 0 && bank.holds.find_expired_entry(self.time).is_some() {
+                max_count -=
+                    Arc::make_mut(&mut bank.holds).remove_expired_entries(self.time, max_count);
             }
         }
     }

@@ -115,3 +115,23 @@ fn full_shard_refuses_the_claims_of_a_large_bank_and_still_stores_its_changes() 
         64_001
     );
 }
+
+#[test]
+fn one_log_entry_deletes_a_bounded_number_of_expired_entries() {
+    let mut scenario = Scenario::new();
+    let entries = Vec::from_iter((0..700).map(|number| build_entry(&scenario, number, 160)));
+    let banks = [BANK, BankId(BANK.0 + 1)];
+    for bank in banks {
+        let (register, entries) = (Box::default(), entries.clone());
+        scenario.apply_command(Command::WriteHolds {
+            bank,
+            register,
+            entries,
+        });
+    }
+    for (delay_ms, expected_count) in [(200_000, 888), (1, 376), (1, 0)] {
+        scenario.append_tick(delay_ms);
+        let counts = banks.map(|bank| scenario.log.state.get_hold_table(bank).entries.size());
+        assert_eq!(counts.iter().sum::<usize>(), expected_count);
+    }
+}

@@ -61,8 +61,10 @@ fn read_book(book: &CsvBook, borrower_ids: &[&str], loans: &[(&str, u64)]) -> (u
             .iter()
             .map(|id| schemes.parse_request(id).unwrap()),
     );
+    let holder_ids = Vec::from_iter(borrower_ids.iter().map(|&id| id.to_owned()));
     let loans = loans.iter().map(|&(loan_id, time)| crate::FundedLoan {
         loan_id,
+        borrower_ids: &holder_ids,
         funded_at: Timestamp(time),
     });
     let lookup = book.answer_request(LookupRequest {
@@ -91,6 +93,21 @@ fn shared_loan_counts_once_and_funded_loan_needs_a_later_book() {
     assert_eq!(
         read_book(&book, &["b-2", "b-3", "b-4", "b-5"], &loans),
         (1200, vec![true, false, false, false, false])
+    );
+}
+
+#[test]
+fn funded_loan_needs_one_of_its_borrowers_and_no_outer_spaces() {
+    let rows = "L1  ,b-2,400,0,1,b-3\nL2,b-4,400,0,1,";
+    let book = parse_text(
+        &build_text(",spouse", rows),
+        "co_borrower_columns = ['spouse']",
+    )
+    .unwrap();
+    let loans = [("L1", 0), (" L1  ", 0), ("L2", 0)];
+    assert_eq!(
+        read_book(&book, &["b-3", "b-5"], &loans).1,
+        [true, true, false]
     );
 }
 

@@ -21,6 +21,8 @@ pub struct ActiveBook {
     pub book: Book,
     /// Set in the mode `snapshots`.
     pub date: Option<(BookVersion, Expiry)>,
+    /// Of a followed book, unless its `as_of` is the server's clock.
+    pub stored_as_of: Option<bulwark_types::time::Timestamp>,
 }
 
 /// Why no read completes.

@@ -52,6 +52,7 @@ pub struct Cursor {
     pub branch_samples: BranchSamples,
     /// Set if `as_of` is stored.
     pub expiry: Option<Expiry>,
+    pub stored_as_of: Option<bulwark_types::time::Timestamp>,
     pub max_age: Duration,
     pub expected_means: ExpectedMeans,
 }
@@ -206,6 +207,7 @@ impl Cursor {
         if let Some(control) = &changes.control {
             control.check_book(book, &self.unusable_amounts)?;
             self.expiry = Some(control.build_expiry(changes.started_at, self.max_age)?);
+            self.stored_as_of = control.has_stored_as_of().then_some(control.as_of);
         }
         check_units(book, self.expected_means)?;
         self.branch_samples.check_units()?;

@@ -275,6 +275,7 @@ impl Mirror {
         let apply = move || {
             let mut active = guard.take().context("the cursor has no book")?;
             upstream.cursor.apply_changes(&changes, &mut active.book)?;
+            active.stored_as_of = upstream.cursor.stored_as_of;
             *guard = Some(active);
             anyhow::Ok(upstream)
         };
@@ -360,7 +361,15 @@ impl Mirror {
         };
         book.get_statistics().export_metrics();
         let row_count = book.get_row_count();
-        let former = self.replace_book(Some(ActiveBook { book, date })).await;
+        let stored_as_of =
+            (self.upstream.as_ref()).and_then(|upstream| upstream.cursor.stored_as_of);
+        let former = self
+            .replace_book(Some(ActiveBook {
+                book,
+                date,
+                stored_as_of,
+            }))
+            .await;
         self.barrier.complete_read(read_number);
         spawn_blocking(|| drop(former));
         self.next_load_at = self

@@ -245,6 +245,7 @@ async fn read_snapshot(
                 unusable_amounts,
                 branch_samples,
                 expiry: control.has_stored_as_of().then_some(expiry),
+                stored_as_of: control.has_stored_as_of().then_some(control.as_of),
                 max_age: context.max_age,
                 expected_means: context.expected_means,
             };

@@ -372,13 +372,18 @@ fn joint_position_and_funded_loans_are_from_one_book() {
         .version
         .unwrap()
         .as_of;
+    let borrower_ids = [DEBTOR, CUSTOMER, APPLICANT].map(String::from);
     let loans = [
         ("2", as_of),
         ("2", as_of.add_ms(1)),
         ("4", Timestamp(0)),
         ("5", as_of),
     ]
-    .map(|(loan_id, funded_at)| FundedLoan { loan_id, funded_at });
+    .map(|(loan_id, funded_at)| FundedLoan {
+        loan_id,
+        borrower_ids: &borrower_ids,
+        funded_at,
+    });
     let read_book = |source: &Source| {
         let lookup = wait_until(|| source.read_book(&[DEBTOR, CUSTOMER, APPLICANT], &loans));
         (lookup.positions[0].get_amounts()[0], lookup.is_booked)
@@ -393,4 +398,21 @@ fn joint_position_and_funded_loans_are_from_one_book() {
         read_book(&snapshots),
         (1300, vec![true, false, false, false])
     );
+}
+
+#[test]
+fn followed_book_has_a_funded_loan_only_from_its_stored_as_of() {
+    let server = Server::start();
+    server.run_sql(&store_control("loans"));
+    let source = server.install_and_follow(FOLLOW);
+    let as_of = wait_until(|| source.look_up(DEBTOR)).as_of.unwrap();
+    let loans = [FundedLoan {
+        loan_id: "1",
+        borrower_ids: &[DEBTOR.into()],
+        funded_at: as_of.add_ms(1),
+    }];
+    let is_booked = || wait_until(|| source.read_book(&[DEBTOR], &loans)).is_booked;
+    assert_eq!(is_booked(), [false]);
+    server.run_sql(&store_totals("loans"));
+    assert_eq!(is_booked(), [true]);
 }

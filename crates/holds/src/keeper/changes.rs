@@ -1,0 +1,281 @@
+//! Funds and deletes holds, in one order for all agents of the bank.
+//!
+//! Invariant: an agent decides a change only in a state that has every earlier change of that hold.
+//!
+//! An attempt registers itself, fetches the hold's changes from each sibling or fences it, and then decides in
+//! one step. A sibling's fetch aborts the registered attempts of that hold. So of two concurrent attempts, one
+//! has the other's decision or is aborted. A fenced agent confirms nothing, and the fence gives the later
+//! decision the higher version.
+
+use std::sync::Arc;
+
+use bulwark_types::{hold_table::MAX_WRITTEN_ENTRY_COUNT, time::Timestamp, wire};
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::{HoldError, HoldKeeper, State, replication::SiblingMessage};
+use crate::{
+    cipher::build_entry,
+    claim::{Claim, ClaimState, Closure, Funding, Hold, compute_revision},
+    host::Host,
+    timing::{REPLICATION_TIMEOUT, RETRY_DELAY},
+};
+
+/// The undecided attempts to change one hold at this agent.
+#[derive(Default)]
+pub(super) struct Attempts {
+    count: usize,
+    /// How many fetches of siblings they have met.
+    abort_count: u64,
+}
+
+/// Registers an attempt until it is dropped.
+struct Attempt<'a> {
+    keeper: &'a HoldKeeper,
+    hold_id: &'a str,
+    abort_count: u64,
+}
+
+impl<'a> Attempt<'a> {
+    fn new(keeper: &'a HoldKeeper, hold_id: &'a str) -> Self {
+        let state = &mut *keeper.state.lock();
+        let attempts = state.attempts.entry(hold_id.to_owned()).or_default();
+        attempts.count += 1;
+        Self {
+            keeper,
+            hold_id,
+            abort_count: attempts.abort_count,
+        }
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let all_attempts = &mut self.keeper.state.lock().attempts;
+        let attempts = all_attempts
+            .get_mut(self.hold_id)
+            .expect("it is registered");
+        attempts.count -= 1;
+        if attempts.count == 0 {
+            all_attempts.remove(self.hold_id);
+        }
+    }
+}
+
+/// The claims to commit, or `None` to try again.
+type Decision = Result<Option<Vec<Arc<Claim>>>, HoldError>;
+
+fn check_revision(claims: &[Arc<Claim>], revision: Option<&str>) -> Result<(), HoldError> {
+    (revision.is_none_or(|revision| revision == compute_revision(claims)))
+        .then_some(())
+        .ok_or(HoldError::Changed)
+}
+
+impl State {
+    /// Returns whether each of the active `claims` of a hold can be funded, or adds nothing to one that can.
+    /// A claim must not be declined later, nor expire at a sibling before the funding arrives there.
+    fn can_fund_claims(&self, host: &impl Host, claims: &[Arc<Claim>]) -> bool {
+        let end_time = (self.get_latest_time(host)).add_ms(REPLICATION_TIMEOUT.as_millis() as u64);
+        let is_fundable = |claim: &Claim| !claim.is_unsettled() && claim.is_active(end_time);
+        let is_covered =
+            |claim| (claims.iter()).any(|other| is_fundable(other) && other.covers_claim(claim));
+        (claims.iter()).all(|claim| is_fundable(claim) || is_covered(claim))
+    }
+
+    fn decide_funding(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        loan_id: Option<&str>,
+        revision: Option<&str>,
+    ) -> Decision {
+        let claims = self.list_active_claims(host, hold_id);
+        let former_funding = claims.iter().filter_map(|claim| claim.get_funding()).max();
+        let loan_id =
+            (loan_id.or(former_funding.map(|funding| &*funding.loan_id))).unwrap_or(hold_id);
+        let has_loan_id =
+            |claim: &Claim| (claim.get_funding()).is_some_and(|funding| funding.loan_id == loan_id);
+        if !claims.iter().all(|claim| has_loan_id(claim)) {
+            check_revision(&claims, revision)?;
+        }
+        let earliest_time =
+            former_funding.map_or(Timestamp(0), |funding| funding.funded_at.add_ms(1));
+        let state = ClaimState::Funded(Funding {
+            funded_at: self.get_time(host).max(earliest_time),
+            loan_id: loan_id.to_owned(),
+        });
+        let fund_claim = |claim: &Arc<Claim>| match has_loan_id(claim) {
+            true => claim.clone(),
+            false => claim.with_change(state.clone(), self.membership.get_generation()),
+        };
+        Ok((self.can_fund_claims(host, &claims)).then(|| claims.iter().map(fund_claim).collect()))
+    }
+
+    fn decide_deletion(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        includes_funded: bool,
+        revision: Option<&str>,
+    ) -> Decision {
+        let claims = self.list_active_claims(host, hold_id);
+        if !claims.is_empty() {
+            check_revision(&claims, revision)?;
+        }
+        if !includes_funded && self.has_funded_claim(hold_id) {
+            return Err(HoldError::Funded);
+        }
+        let deleted_claims = claims.iter().map(|claim| {
+            let state = match claim.get_funding() {
+                Some(_) => ClaimState::Closed(Closure::default()),
+                None => ClaimState::Deleted,
+            };
+            claim.with_change(state, self.membership.get_generation())
+        });
+        // An earlier deletion may have failed before it reached the shards or the siblings.
+        let former_claims =
+            (self.store.list_hold_claims(hold_id)).filter(|claim| claim.is_released());
+        Ok(Some(deleted_claims.chain(former_claims.cloned()).collect()))
+    }
+}
+
+impl HoldKeeper {
+    /// Answers [`SiblingMessage::Prepare`].
+    pub(super) async fn answer_preparation(&self, hold_id: &str) -> Bytes {
+        // The join finds a decision of this agent's last run, and otherwise gives the sibling's the higher version.
+        self.wait_for_catch_up(|_, _| Some(())).await.ok();
+        let state = &mut *self.state.lock();
+        if let Some(attempts) = state.attempts.get_mut(hold_id) {
+            attempts.abort_count += 1;
+        }
+        let claims = (state.store.list_hold_claims(hold_id)).filter(|claim| claim.is_changed());
+        state.encode_reply(claims, true)
+    }
+
+    /// Merges the result of `decide` into a state that has every earlier change of `hold_id`. Returns it once
+    /// it is committed, or `None` if another attempt is needed.
+    async fn attempt_change(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        decide: &impl Fn(&State) -> Decision,
+    ) -> Decision {
+        let attempt = Attempt::new(self, hold_id);
+        self.read_linearizably(host, |_, _| ()).await?;
+        let message = wire::encode(&SiblingMessage::Prepare(hold_id.to_owned()));
+        let epochs = self.cover_siblings(host, message).await?;
+        let (epoch, claims) = {
+            let state = &mut *self.state.lock();
+            let is_current = state.attempts[hold_id].abort_count == attempt.abort_count
+                && state.membership.get_known_epochs() == epochs;
+            let Some(epoch) = state.get_epoch().filter(|_| is_current) else {
+                return Ok(None);
+            };
+            let Some(claims) = decide(state)? else {
+                return Ok(None);
+            };
+            claims.iter().for_each(|claim| state.merge_claim(claim));
+            (epoch, claims)
+        };
+        drop(attempt);
+        self.commit_changes(host, &claims).await?;
+        // A sibling that has fenced this agent only after a shard has stored the change has read it.
+        // Otherwise the outcome is unknown, and no second attempt may report that nothing has changed.
+        match self.state.lock().get_epoch() == Some(epoch) {
+            true => Ok(Some(claims)),
+            false => Err(HoldError::CatchingUp),
+        }
+    }
+
+    async fn change_hold(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        decide: impl Fn(&State) -> Decision,
+    ) -> Result<Vec<Arc<Claim>>, HoldError> {
+        let deadline = Instant::now() + 2 * REPLICATION_TIMEOUT;
+        while Instant::now() < deadline {
+            let started_at = Instant::now();
+            if let Some(claims) = self.attempt_change(host, hold_id, &decide).await? {
+                return Ok(claims);
+            }
+            // Of agents that have aborted each other's attempts, the one with the lowest index goes first.
+            let delay = started_at.elapsed() * self.agent_index.into();
+            sleep(delay.min(REPLICATION_TIMEOUT) + RETRY_DELAY).await;
+        }
+        Err(HoldError::Contended)
+    }
+
+    /// Returns once `claims` outlast any disk, and every later vote has them.
+    pub(super) async fn commit_changes(
+        &self,
+        host: &impl Host,
+        claims: &[Arc<Claim>],
+    ) -> Result<(), HoldError> {
+        if claims.is_empty() {
+            return Err(HoldError::NotFound);
+        }
+        self.changes.notify_waiters();
+        for claims in claims.chunks(MAX_WRITTEN_ENTRY_COUNT) {
+            let secret = host.get_secret();
+            let entries = Vec::from_iter(
+                (claims.iter()).map(|claim| build_entry(&secret, claim, &mut host.create_rng())),
+            );
+            // A join that this shard has yet to see reads the entries. Every other one is now known.
+            self.write_to_shards(host, entries).await?;
+            self.replicate_claims(host, claims).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once no outcome and no expiry that would change the funding of `hold_id` is outstanding.
+    async fn wait_until_fundable(&self, host: &impl Host, hold_id: &str) {
+        loop {
+            let claims = {
+                let state = self.state.lock();
+                let claims = state.list_active_claims(host, hold_id);
+                if state.can_fund_claims(host, &claims) {
+                    return;
+                }
+                claims
+            };
+            let lookups = (claims.into_iter().filter(|claim| claim.is_unsettled()))
+                .map(|claim| self.look_up_outcome(host, claim));
+            drop(timeout(REPLICATION_TIMEOUT, join_all(Vec::from_iter(lookups))).await);
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Makes the active claims of `hold_id` count until a book from now on has `loan_id`, which defaults to that
+    /// of an earlier funding, or else to `hold_id`. A repeat changes nothing. Any other funding fails unless the
+    /// hold has `revision`, if that is set.
+    pub async fn fund_hold(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        loan_id: Option<&str>,
+        revision: Option<&str>,
+    ) -> Result<Hold, HoldError> {
+        let deadline = Instant::now() + 2 * REPLICATION_TIMEOUT;
+        self.wait_for_catch_up(|_, _| Some(())).await?;
+        (timeout_at(deadline, self.wait_until_fundable(host, hold_id)).await)
+            .map_err(|_| HoldError::PendingCheck)?;
+        let decide = |state: &State| state.decide_funding(host, hold_id, loan_id, revision);
+        Hold::from_claims(self.change_hold(host, hold_id, decide).await?).ok_or(HoldError::NotFound)
+    }
+
+    /// Releases the claims of `hold_id`. It fails for a funded hold, unless `includes_funded` is set, and for a
+    /// hold with another revision than `revision`, if that is set.
+    pub async fn delete_hold(
+        &self,
+        host: &impl Host,
+        hold_id: &str,
+        includes_funded: bool,
+        revision: Option<&str>,
+    ) -> Result<(), HoldError> {
+        let decide =
+            |state: &State| state.decide_deletion(host, hold_id, includes_funded, revision);
+        self.change_hold(host, hold_id, decide).await.map(drop)
+    }
+}

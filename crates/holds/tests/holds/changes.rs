@@ -1,0 +1,238 @@
+//! Each funding, deletion and booking applies only to the state that it was meant for.
+
+use bulwark_holds::{
+    HoldError,
+    JobOutcome::{Approved, Declined},
+};
+use futures::future::join;
+
+use crate::support::*;
+
+const DAY_MS: u64 = 24 * HOUR_MS;
+
+impl Process {
+    async fn fund_hold(
+        &self,
+        loan_id: Option<&str>,
+        revision: Option<&str>,
+    ) -> Result<u64, HoldError> {
+        Ok(self
+            .keeper
+            .fund_hold(self, "h-1", loan_id, revision)
+            .await?
+            .amounts[0])
+    }
+
+    async fn delete_hold(&self, is_forced: bool, revision: Option<&str>) -> Result<(), HoldError> {
+        self.keeper
+            .delete_hold(self, "h-1", is_forced, revision)
+            .await
+    }
+
+    async fn get_revision(&self) -> String {
+        self.keeper.get_hold(self, "h-1").await.unwrap().revision
+    }
+}
+
+#[test]
+fn funding_and_deletion_at_two_agents_never_both_succeed() {
+    for seed in 0..40 {
+        run_world(seed, 2, 2, async |world| {
+            let [first, second] =
+                [seed % 2, 1 - seed % 2].map(|index| world.get_process(index as u8));
+            first.run_check(build_request("h-1", 700), Approved).await;
+            let results = join(first.fund_hold(None, None), second.delete_hold(false, None)).await;
+            let expected_cents = match results {
+                (Ok(700), Err(HoldError::Funded)) => 700,
+                (Err(HoldError::NotFound), Ok(())) => 0,
+                results => panic!("seed {seed}: {results:?}"),
+            };
+            for process in [first, second] {
+                assert_eq!(process.count_cents(0).await, Some(expected_cents));
+            }
+        })
+    }
+}
+
+#[test]
+fn unconfirmed_funding_of_a_fenced_agent_does_not_replace_a_later_deletion() {
+    for cut_delay_ms in (0..100).step_by(4) {
+        run_world(0, 2, 1, async |world| {
+            let [first, second] = [0, 1].map(|index| world.get_process(index));
+            first.run_check(build_request("h-1", 700), Approved).await;
+            let delete_hold = async {
+                sleep_ms(cut_delay_ms).await;
+                let links = [Node::Agent(1), Node::Shard(0)].map(|node| (Node::Agent(0), node));
+                world.cut_links.borrow_mut().extend(links);
+                second.delete_hold(false, None).await
+            };
+            let (funding, deletion) = join(first.fund_hold(None, None), delete_hold).await;
+            assert!(funding.is_err() || deletion.is_err());
+            world.cut_links.borrow_mut().clear();
+            sleep_ms(10_000).await;
+            for process in [first, second] {
+                let expected_cents = if deletion.is_ok() { 0 } else { 700 };
+                assert_eq!(
+                    process.count_cents(0).await,
+                    Some(expected_cents),
+                    "{cut_delay_ms}"
+                );
+            }
+        })
+    }
+}
+
+#[test]
+fn agent_that_has_missed_a_funding_refuses_a_check_under_that_hold() {
+    run_world(0, 2, 1, async |world| {
+        let [first, second] = [0, 1].map(|index| world.get_process(index));
+        let links = [(0, Node::Agent(1)), (1, Node::Shard(0))];
+        world.blocked_calls.borrow_mut().extend(links);
+        first.run_check(build_request("h-1", 700), Approved).await;
+        first.fund_hold(None, None).await.unwrap();
+        assert!(second.place_claim(build_request("h-1", 20)).await.is_err());
+    })
+}
+
+#[test]
+fn delayed_copy_of_a_finished_request_changes_nothing() {
+    run_world(0, 2, 1, async |world| {
+        let [first, second] = [0, 1].map(|index| world.get_process(index));
+        first.run_check(build_request("h-1", 700), Approved).await;
+        let deleted = first.get_revision().await;
+        for process in [&second, &first] {
+            assert_eq!(process.delete_hold(false, Some(&deleted)).await, Ok(()));
+        }
+        first.run_check(build_request("h-1", 20), Approved).await;
+        assert_eq!(
+            first.delete_hold(true, Some(&deleted)).await,
+            Err(HoldError::Changed)
+        );
+        assert_eq!(
+            first.fund_hold(None, Some(&deleted)).await,
+            Err(HoldError::Changed)
+        );
+
+        let approved = first.get_revision().await;
+        for process in [&second, &first] {
+            assert_eq!(
+                process.fund_hold(Some("mistyped"), Some(&approved)).await,
+                Ok(20)
+            );
+        }
+        first
+            .fund_hold(Some("L-1"), Some(&second.get_revision().await))
+            .await
+            .unwrap();
+        assert_eq!(
+            second.fund_hold(Some("mistyped"), Some(&approved)).await,
+            Err(HoldError::Changed)
+        );
+    })
+}
+
+#[test]
+fn funding_near_the_expiry_fails_unless_the_hold_has_never_stopped_counting() {
+    for lead_ms in [60, 200, 1000, 2000] {
+        run_world(0, 2, 1, async |world| {
+            let [first, second] = [0, 1].map(|index| world.get_process(index));
+            let expires_at = world.get_time().add_ms(5000);
+            let request = Request {
+                ttl_ms: 5000,
+                ..build_request("h-1", 700)
+            };
+            first.run_check(request, Approved).await;
+            sleep_ms(expires_at.get_ms_since(world.get_time()) - lead_ms).await;
+            (world.cut_links.borrow_mut()).insert((Node::Agent(0), Node::Agent(1)));
+            let vote = async {
+                sleep_ms(lead_ms + 20).await;
+                first.count_cents(0).await
+            };
+            let (funding, cents) = join(second.fund_hold(None, None), vote).await;
+            assert!(
+                funding == Err(HoldError::NotFound) || cents != Some(0),
+                "{lead_ms}"
+            );
+            assert!(funding.is_ok() || lead_ms < 2000);
+        })
+    }
+}
+
+#[test]
+fn funding_waits_only_for_a_check_that_would_enlarge_the_hold() {
+    for (outcome, expected_cents) in [(Declined, 100), (Approved, 900)] {
+        run_world(0, 1, 1, async |world| {
+            let process = world.get_process(0);
+            process.run_check(build_request("h-1", 100), Approved).await;
+            process
+                .place_claim(build_request("h-1", 100))
+                .await
+                .unwrap();
+            let increase = process
+                .place_claim(build_request("h-1", 900))
+                .await
+                .unwrap();
+            assert!(world.admit_job(&increase));
+            let end_job = async {
+                sleep_ms(300).await;
+                world.end_job(&increase, outcome);
+            };
+            assert_eq!(
+                join(process.fund_hold(None, None), end_job).await.0,
+                Ok(expected_cents)
+            );
+            assert!(world.get_time() < increase.deadline);
+            sleep_ms(10_000).await;
+            assert_eq!(process.count_cents(0).await, Some(expected_cents));
+        })
+    }
+}
+
+#[test]
+fn booked_hold_counts_beside_an_earlier_book_only() {
+    run_world(0, 1, 1, async |world| {
+        let (process, exported_at) = (world.get_process(0), world.get_time());
+        process.run_check(build_request("h-1", 700), Approved).await;
+        process.fund_hold(None, None).await.unwrap();
+        world.book_loan("h-1");
+        sleep_ms(5000).await;
+        world.replace_file(0, Vec::new());
+        world.book_as_of.set(Some(exported_at));
+        assert_eq!(world.get_process(0).count_cents(0).await, Some(700));
+        // The loan is repaid.
+        world.booked_loans.borrow_mut().clear();
+        world.book_as_of.set(Some(world.get_time()));
+        assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+    })
+}
+
+#[test]
+fn closure_is_stored_until_a_week_after_every_agent_and_shard_has_it() {
+    for is_agent_down in [true, false] {
+        run_world(0, 2, 2, async |world| {
+            let first = world.get_process(0);
+            first.run_check(build_request("h-1", 700), Approved).await;
+            first.fund_hold(None, None).await.unwrap();
+            match is_agent_down {
+                true => world.crash_agent(1),
+                false => world.set_shard_down(1, true),
+            }
+            first.delete_hold(true, None).await.unwrap();
+            for expected_count in [1, 0] {
+                sleep_ms(5000).await;
+                world.skip_time(9 * DAY_MS);
+                sleep_ms(5000).await;
+                assert_eq!(
+                    world.shards.borrow()[0].table.entries.size(),
+                    expected_count
+                );
+                world.set_shard_down(1, false);
+                world.restart_agent(1);
+                sleep_ms(5000).await;
+                for index in 0..2 {
+                    assert_eq!(world.get_process(index).count_cents(0).await, Some(0));
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,13 @@
+# A delayed copy of a deletion released the next hold
+
+CLAIM3, found by an independent model tester. The design is in [the order of a hold's changes](../hold-changes.md).
+
+**How it showed.** The Python client failed over, and the first copy of its `DELETE` arrived seconds later, after a new check under that `id`.
+
+**Cause.** A funding or a deletion applied to whichever claims the `id` had on its arrival.
+
+**Fix.** A hold has a `revision`, which both routes accept as a precondition. The Python client reads it first, and starts again after 412.
+
+**Test.** `delayed_copy_of_a_finished_request_changes_nothing`, `test_delayed_copy_of_a_deletion_leaves_the_next_hold`, and the model with `hold-change-ignores-revision.patch`.
+
+**Cost.** One more request for each change by the client. A caller that sends no `revision` is not protected: the server cannot tell its copy from a new request.

@@ -1,0 +1,48 @@
+# The order of a hold's changes
+
+**Problem.** Independent model testers found 23 bugs in the life of a hold, and none in racing checks. They had five causes. [The design](holds.md) of claims that merge in any order stays: it needs no
+single shard or agent, and tells the replicas no verdict. Each cause got one invariant on top of it.
+
+| Cause | Invariant | Where |
+|---|---|---|
+| A change read one agent's memory, and wrote unconditionally | An agent decides only in a state that has every earlier change of that hold. A delayed request names the revision that it was meant for. | `keeper/changes.rs` |
+| Each request placed a claim | A request whose key has a job places none, and the end of a job releases the other claims of its key and body | `submission/claims.rs`, `keeper/outcomes.rs` |
+| One book ended a hold for good, on a `loan_id` | A vote counts exactly one of the hold and its loan, judged against the book that it has read | `held_claims.rs`, `keeper/closures.rs` |
+| Stored text was parsed again, from a file that could lose its start | A claim stores what no change of schemes alters, and each frame names its predecessor | `applicant.rs`, `file.rs` |
+| The timeout that fences an agent also kept it out | An agent stays out only while a sibling that runs would fence it again | `keeper/catch_up.rs` |
+
+## One order without a leader
+
+An attempt registers itself, fetches the hold's changes from every unfenced sibling, and decides in one step. A fetch aborts the receiver's attempts on that hold. Both sides write before they read, as racing checks do,
+so one has the other's decision or is aborted. That needs no lease and no stored lock.
+
+A fenced agent can still decide, and its write can arrive late. It confirms nothing, but its change must also lose. So a change's version starts with the sum of all epochs and fences in the register.
+Whoever has skipped an agent knows a fence that this agent did not, and has the higher version. No clock is involved.
+
+| Option | Why not |
+|---|---|
+| A compare-and-swap in the hold's shard | That shard's outage would stop fundings |
+| One active agent for each bank | The simplest invariant, but a rewrite of holds and budgets, with a pause at each failover |
+| Write, and then read the siblings' states | A deletion that then gets 409 has already stopped counting |
+| Ledger time as the version | With skewed shards, a fenced agent's stale deletion could outrank a confirmed funding |
+| Fund a pending claim, and close it after its decline | That write would tell the replicas the verdict. The funding waits instead. |
+| Count each claim for 1.5 s beyond its expiry, for late fundings | It declines wrongly after every expiry. The funding fails in the last 1.5 s instead. |
+| Look a key up only if the agent has a claim of that request | Free for first requests, but a repeat after `ttl_seconds` would count again |
+| Drop the fundings of a file that is over a week old | It errs towards approval, and misses a shard that was down for as long |
+| Refuse to contribute while a hold's ID is unreadable | An accepted change of schemes would stop all approvals for up to 180 days |
+
+**Wrong guesses.** The first version decided again if its agent had been fenced during the commit. The model found deletions that got 409 after they had released a claim, in 5 of 1,000 runs. That is now 503.
+The model's seeds also had no fixed result, since Tokio wakes the receivers of a `watch` channel in a random order. The keeper now uses `Notify`.
+
+## What stays
+
+| Limit | Why |
+|---|---|
+| A hold is lost with every copy, or missed by an older file while two shards' outages swap | [No process can tell](bugs/single-copy-misses-hold.md#what-stays-and-why) that from a history without the hold |
+| After the recovery of a sole shard, a bank waits for each of its agents. An agent without its file waits for every shard. | The silent process can have the only copy of an approved hold, so a vote could approve wrongly |
+| A declined claim keeps its entries for its `ttl_seconds` | An earlier removal would tell the replicas the verdict |
+
+## Tests
+
+`crates/holds/tests/holds/model/life_cycle.rs` races checks, repeats, fundings, deletions, delayed copies and bookings on shared holds, with one to three agents and shards. It adds slow disks, emptied files,
+one-way cuts and earlier books to the faults of `model.rs`.
