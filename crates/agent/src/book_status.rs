@@ -4,13 +4,17 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bulwark_storage::{FileFormat, ReadError};
 use bulwark_types::{
-    book::{BookAgreement, BookRefusal, BookVersion, BookVersions, FutureBooks, PendingSwitch},
-    time::Timestamp,
+    book::{
+        BookAgreement, BookRefusal, BookStatus, BookVersion, BookVersions, FutureBooks,
+        PendingSwitch,
+    },
+    ids::ShardId,
+    keys::RootSecret,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +23,12 @@ use crate::agent::Agent;
 const FILE_NAME: &str = "book-status";
 const FILE_FORMAT: FileFormat = FileFormat {
     magic: *b"BLWKBOOK",
+    version: 2,
+};
+/// Its findings start with the same `future_books`.
+const FORMER_FILE_FORMAT: FileFormat = FileFormat {
     version: 1,
+    ..FILE_FORMAT
 };
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -44,7 +53,7 @@ pub enum BookStatusError {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Findings {
     future_books: FutureBooks,
-    newest_as_of: Option<Timestamp>,
+    statuses: Vec<(ShardId, BookStatus)>,
     active: Option<(BookVersion, Result<(), PendingSwitch>)>,
     staged: Option<(BookVersion, Result<(), BookRefusal>)>,
 }
@@ -60,16 +69,23 @@ impl Findings {
         }
         Self {
             future_books,
-            newest_as_of: agreement.find_newest_book().map(|book| book.claim.as_of),
+            statuses: Vec::from_iter(
+                (agreement.list_statuses()).map(|(shard, status)| (shard, status.clone())),
+            ),
             active: (versions.active).map(|book| (book, agreement.check_exclusive(book))),
             staged: (versions.staged).map(|book| (book, agreement.check_book(book).map(drop))),
         }
     }
 
     fn read(data_directory: &Path) -> Result<Self, ReadError> {
-        Ok(FILE_FORMAT
-            .read(&data_directory.join(FILE_NAME))?
-            .unwrap_or_default())
+        let path = data_directory.join(FILE_NAME);
+        match FILE_FORMAT.read(&path) {
+            Err(ReadError::UnknownVersion { version: 1, .. }) => Ok(Self {
+                future_books: FORMER_FILE_FORMAT.read(&path)?.unwrap_or_default(),
+                ..Self::default()
+            }),
+            result => Ok(result?.unwrap_or_default()),
+        }
     }
 
     /// Returns `None` unless the agent has checked `version`.
@@ -110,27 +126,21 @@ fn poll_findings(
     }
 }
 
-/// Fails if the agent's last findings show that it would refuse `version`.
+/// Fails if the agent with `secret` and `agent_index` would refuse `version`, after the shards' last answers to it.
 pub fn check_acceptable(
     data_directory: &Path,
+    secret: &RootSecret,
+    agent_index: u8,
     version: BookVersion,
 ) -> Result<(), BookStatusError> {
-    let (findings, as_of) = (Findings::read(data_directory)?, version.as_of);
-    if findings.future_books.contains(&(as_of, version.digest)) {
-        return Err(BookRefusal::Future(as_of).into());
+    let findings = Findings::read(data_directory)?;
+    let mut agreement = BookAgreement::new(secret, agent_index, findings.future_books);
+    agreement.update_own_books(BookVersions::default(), Some(SystemTime::now().into()));
+    for (shard, status) in findings.statuses {
+        agreement.finish_exchange(agreement.begin_exchange(shard), status);
     }
-    let current = (findings.active.map(|(book, _)| book))
-        .filter(|&book| findings.find_result(book) == Some(Ok(())));
-    let has_other_rows = current.is_some_and(|book| book.digest != version.digest);
-    let result = match findings.newest_as_of.filter(|_| has_other_rows) {
-        Some(newest_as_of) if as_of < newest_as_of => Err(BookRefusal::Superseded {
-            as_of,
-            newest_as_of,
-        }),
-        Some(newest_as_of) if as_of == newest_as_of => Err(BookRefusal::Conflict(as_of)),
-        _ => Ok(()),
-    };
-    Ok(findings.find_result(version).unwrap_or(result)?)
+    agreement.check_book(version)?;
+    Ok(())
 }
 
 /// Waits until the agent has compared the staged `version` with the bank's newest book.
@@ -169,13 +179,12 @@ pub fn wait_until_exclusive(
 
 /// Keeps the file and `/readyz` current.
 pub(crate) async fn report_findings_forever(agent: Arc<Agent>, data_directory: PathBuf) {
-    let Some(mut versions) = agent.contributor.positions.subscribe_versions() else {
-        return;
-    };
+    let mut versions = agent.contributor.positions.subscribe_versions();
     let (mut agreement, mut saved_findings) = (agent.book_agreement.subscribe(), None);
     loop {
+        versions.mark_unchanged();
         agent.update_book_agreement();
-        let books = *versions.borrow_and_update();
+        let books = agent.get_own_books();
         let findings = Findings::build(&agreement.borrow_and_update(), books);
         let refusal = books
             .active
@@ -194,5 +203,21 @@ pub(crate) async fn report_findings_forever(agent: Arc<Agent>, data_directory: P
             Ok(()) = versions.changed() => {}
             _ = agreement.changed() => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_types::time::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn future_books_of_format_version_1_stay_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let future_books = FutureBooks::from([(Timestamp(7), [1; 16])]);
+        let findings = (&future_books, Some(Timestamp(5)), None::<()>, None::<()>);
+        (FORMER_FILE_FORMAT.write(&directory.path().join(FILE_NAME), &findings)).unwrap();
+        assert_eq!(read_future_books(directory.path()), future_books);
     }
 }

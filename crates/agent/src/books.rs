@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bulwark_positions::{Lookup, LookupRequest, PositionError};
 use bulwark_types::{
-    book::{BookAgreement, BookClaim, BookRefusal, BookVersion},
+    book::{BookAgreement, BookClaim, BookRefusal, BookVersion, BookVersions},
     ids::ShardId,
 };
 use tokio::time::{sleep, timeout};
@@ -35,6 +35,20 @@ impl LookupError {
 }
 
 impl Agent {
+    /// Returns the books that the agent reports. Only siblings need to learn of a refused file, or that this
+    /// agent follows or has no source.
+    pub fn get_own_books(&self) -> BookVersions {
+        let mut versions = *self.contributor.positions.subscribe_versions().borrow();
+        versions.active.take_if(|book| !self.needs_claim(book));
+        versions.replaced.take_if(|_| !self.has_sibling());
+        versions.is_following &= self.has_sibling();
+        versions
+    }
+
+    fn needs_claim(&self, version: &BookVersion) -> bool {
+        version.has_source() || self.has_sibling()
+    }
+
     /// Gives the agreement the current book and ledger time. A staged book replaces the active one as
     /// soon as another agent has switched to it.
     pub fn update_book_agreement(&self) {
@@ -44,15 +58,7 @@ impl Agent {
             .values()
             .filter_map(Shard::get_ledger_time)
             .max();
-        let Some(mut versions) = positions
-            .subscribe_versions()
-            .map(|versions| *versions.borrow())
-        else {
-            return;
-        };
-        // Only siblings need to learn of a refused file, or that this agent follows.
-        versions.replaced.take_if(|_| !self.has_sibling());
-        versions.is_following &= self.has_sibling();
+        let versions = self.get_own_books();
         (self.book_agreement)
             .send_if_modified(|agreement| agreement.update_own_books(versions, ledger_time));
         if let Some(staged) =
@@ -71,7 +77,7 @@ impl Agent {
         let mut refused_version = None;
         loop {
             let lookup = self.contributor.positions.read_book(request).await?;
-            let Some(version) = lookup.version else {
+            let Some(version) = lookup.version.filter(|version| self.needs_claim(version)) else {
                 return Ok((lookup, None));
             };
             match self.claim_book(version, shard).await {
@@ -115,9 +121,6 @@ fn is_undecided(claim: Result<BookClaim, BookRefusal>) -> bool {
 /// Keeps one exchange with shard `id` open, and replaces it whenever there is more to report.
 pub async fn exchange_books_forever(agent: Arc<Agent>, id: ShardId) {
     let shard = &agent.shards[&id];
-    if agent.contributor.positions.subscribe_versions().is_none() {
-        return;
-    }
     while shard.get_ledger_time().is_none() {
         sleep(RETRY_DELAY / 10).await;
     }

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use bulwark_agent::book_status::{check_acceptable, wait_until_acceptable, wait_until_exclusive};
+use bulwark_deploy::files::read_root_secret;
 use bulwark_node::{
     ConfigFile,
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
@@ -15,6 +16,8 @@ use bulwark_node::{
 use bulwark_positions::{BookGuard, CsvBook, PostgresqlCommands, get_staged_path};
 use bulwark_types::{
     book::{BookRefusal, MAX_AS_OF_SKEW_MS},
+    config::ROOT_SECRET_FILE,
+    ids::NodeId,
     time::Timestamp,
     topology::Topology,
 };
@@ -147,6 +150,8 @@ pub fn check_book(
     let statistics = book.get_statistics();
     let mut report = serde_json::to_value(statistics)?;
     report["fingerprint"] = book.format_fingerprint().into();
+    let ambiguous_count = book.count_ambiguous_borrowers(path, &config)?;
+    report["ambiguous_borrower_count"] = ambiguous_count.into();
     if statistics.counts.conflicting_borrower_count > 0 {
         report["conflicting_ids"] = serde_json::to_value(book.list_conflicts(path, &config)?)?;
     }
@@ -162,17 +167,27 @@ pub fn check_book(
             let is_successor = (config.path.canonicalize())
                 .is_ok_and(|current| path.canonicalize().is_ok_and(|path| path != current));
             let data_directory = &node.config.data_directory;
-            let guard = BookGuard::new(config, data_directory);
+            let mut guard = BookGuard::new(config, data_directory);
+            let has_run =
+                (data_directory.read_dir()).is_ok_and(|mut entries| entries.next().is_some());
+            // What the agent has stored of its books is under its root secret.
+            let secret_path = node.config.identity_directory.join(ROOT_SECRET_FILE);
+            let secret = has_run
+                .then(|| read_root_secret(&secret_path))
+                .transpose()?;
+            if let Some(secret) = &secret {
+                guard = guard.with_secret(secret);
+            }
             guard.check_book(path, &book)?;
-            check_acceptable(data_directory, book.get_version())?;
+            if let (Some(secret), NodeId::Agent(agent)) = (&secret, node.config.node) {
+                check_acceptable(data_directory, secret, agent.index, book.get_version())?;
+            }
             if !guard.get_baseline_path().exists() {
                 let message = format!(
                     "the book is not compared with a previous one, since {} does not exist; pass the agent's --data-directory, if it has one",
                     guard.get_baseline_path().display()
                 );
                 // An agent that has run and has no baseline has not accepted any book.
-                let has_run =
-                    (data_directory.read_dir()).is_ok_and(|mut entries| entries.next().is_some());
                 ensure!(has_run || !is_successor, message);
                 eprintln!("note: {message}");
             }
@@ -195,6 +210,10 @@ pub fn check_book(
         (statistics.first_bad_amount.as_deref()).unwrap_or(
             "an ID has several spellings, which conflicting_ids lists, or a sum exceeds the maximum"
         )
+    );
+    ensure!(
+        ambiguous_count == 0,
+        "an agent accepts the book, but the checks of {ambiguous_count} of its borrowers fail, since another row has an ID that a numeric type can make of theirs; if IDs are text from booking to export, set has_exact_ids = true in [agent.positions]"
     );
     Ok(())
 }

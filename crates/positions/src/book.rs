@@ -15,6 +15,7 @@ use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::borrower_id::{BorrowerId, BorrowerKey};
 use metrics::gauge;
 
+pub(crate) use self::builder::compute_rows_digest;
 pub use self::builder::{BookBuilder, RowWriter};
 use self::{
     entries::{AmountRules, Holding, Link, check_loan, find_excess, parse_row, sum_holdings},

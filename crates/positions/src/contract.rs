@@ -7,7 +7,7 @@ use std::{sync::LazyLock, time::Duration};
 
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::{
-    borrower_id::{BorrowerIdError, IdSchemes},
+    borrower_id::{BorrowerIdError, BorrowerKey, IdSchemes, is_short_mantissa},
     time::Timestamp,
     topology::ClusterSettings,
 };
@@ -51,6 +51,17 @@ impl BookRules {
             max_row_count: crate::config::DEFAULT_MAX_ROW_COUNT,
             require_unique_loans: true,
         })
+    }
+
+    /// Returns the borrower that a holder's `cell` names. An ID that can be `1.23E+11` written out is as
+    /// unreadable as that text: it can stand for a billion others.
+    pub(crate) fn parse_holder(&self, cell: &str) -> Result<BorrowerKey, BorrowerIdError> {
+        self.id_schemes.parse_cell_with(cell, |key, key_text| {
+            match !self.has_exact_ids && is_short_mantissa(key_text) {
+                true => Err(BorrowerIdError::ShortMantissa),
+                false => Ok(key),
+            }
+        })?
     }
 }
 
@@ -105,6 +116,34 @@ impl LoanKey {
     }
 }
 
+/// What a message may say of a `loan_id`: nothing, if its cell can have the text of another.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LoanLabel(Option<String>);
+
+impl LoanLabel {
+    /// Keeps `text` if it is one word, and so not a row or a part of one.
+    fn from_text(text: &str) -> Self {
+        let is_word = (1..=MAX_QUOTED_CHARACTER_COUNT).contains(&text.chars().count())
+            && text
+                .chars()
+                .all(|c| c.is_alphanumeric() || "-_./#".contains(c));
+        Self(is_word.then(|| text.to_owned()))
+    }
+
+    /// Also withholds the `loan_id` of a `row` whose cells may be in other columns than their own.
+    pub(crate) fn from_row(row: &LoanRow, schemes: &IdSchemes) -> Self {
+        let is_borrower_id = schemes.is_declared() && schemes.parse_cell(row.loan_id).is_ok();
+        match is_borrower_id || row.amounts.contains(&None) {
+            true => Self(None),
+            false => Self::from_text(row.loan_id),
+        }
+    }
+
+    pub(crate) fn as_text(&self) -> Option<&str> {
+        self.0.as_deref()
+    }
+}
+
 /// What is wrong with one loan.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
@@ -138,7 +177,7 @@ pub enum BookError {
     Loan {
         key: LoanKey,
         /// `None` if the fault was found in the index, which has only keys.
-        loan_id: Option<String>,
+        loan_id: Option<LoanLabel>,
         fault: LoanFault,
     },
     #[error("the control record's row count is {expected}, but the book has {actual} rows")]
@@ -182,22 +221,21 @@ impl BookError {
 
     /// Names the faulty loan, if the error is about one.
     #[must_use]
-    pub fn with_loan_id(mut self, text: &str) -> Self {
+    pub fn with_loan_id(self, text: &str) -> Self {
+        self.with_label(LoanLabel::from_text(text))
+    }
+
+    pub(crate) fn with_label(mut self, label: LoanLabel) -> Self {
         if let Self::Loan { loan_id, .. } = &mut self {
-            *loan_id = Some(shorten_text(text));
+            *loan_id = Some(label);
         }
         self
     }
 }
 
-fn format_loan_suffix(loan_id: &Option<String>) -> String {
-    (loan_id.as_ref().filter(|loan_id| !loan_id.is_empty()))
+fn format_loan_suffix(label: &Option<LoanLabel>) -> String {
+    (label.as_ref().and_then(LoanLabel::as_text))
         .map_or_else(String::new, |loan_id| format!(" (loan_id {loan_id:?})"))
-}
-
-/// Returns as much of a bank's `text` as a message quotes.
-pub(crate) fn shorten_text(text: &str) -> String {
-    text.chars().take(MAX_QUOTED_CHARACTER_COUNT).collect()
 }
 
 /// Fails if `as_of` is more than `max_age` before `now`.

@@ -10,10 +10,11 @@ mod profile;
 pub(crate) mod records;
 mod row_count;
 mod rows;
+mod safe_text;
 mod summary;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     fmt,
     fs::File,
     io::{self, Read, Seek},
@@ -35,11 +36,12 @@ use self::{
     header::{Preamble, normalize_name},
     pass::CsvInput,
     profile::{Contents, MIN_DESCRIBED_ROW_COUNT},
-    rows::RowSink,
+    rows::{RecordVisitor, RowSink},
+    safe_text::{SafeText, format_safe},
     summary::Summary,
 };
 pub use self::{
-    profile::{BookProfile, MIN_COMPARED_ROW_COUNT},
+    profile::{BookProfile, MIN_COMPARED_ROW_COUNT, SketchKey},
     summary::Control,
 };
 use crate::{
@@ -78,10 +80,14 @@ enum ReadError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Row(#[from] RowError),
-    #[error(transparent)]
-    Book(#[from] BookError),
     #[error("{0}")]
-    Invalid(String),
+    Invalid(SafeText),
+}
+
+impl From<BookError> for ReadError {
+    fn from(error: BookError) -> Self {
+        Self::Invalid(error.into())
+    }
 }
 
 impl ReadError {
@@ -128,10 +134,12 @@ pub struct CsvBook {
     /// The `as_of` of an earlier plain file of which this one is an unconfirmed copy.
     pub(super) original_as_of: parking_lot::RwLock<Option<Timestamp>>,
     /// What the file lacks of the contract, as instructions. Only a plain book can lack anything.
-    contract_gaps: Vec<String>,
+    contract_gaps: Vec<SafeText>,
     pub(super) profile: BookProfile,
     /// The controls that follow the rows.
     pub(super) trailers: Vec<Control>,
+    /// Whether the file states an `as_of` before its last row.
+    pub(super) has_leading_as_of: bool,
 }
 
 impl CsvBook {
@@ -171,8 +179,8 @@ impl CsvBook {
         };
         let preamble = input.read_preamble()?;
         let (header, is_plain) = (&preamble.header, !config.requires_totals());
-        let describe_column = |row, (index, cause): (usize, &str)| {
-            RowError::for_column(row, &(index + 1).to_string(), cause)
+        let describe_column = |row, (index, cause): (usize, &'static str)| {
+            RowError::for_column(row, index + 1, cause)
         };
         if is_plain {
             plain_columns::check_names(&preamble)
@@ -206,7 +214,7 @@ impl CsvBook {
             causes.push(MISSING_SCHEMES_CAUSE.into());
         }
         if !causes.is_empty() {
-            return Err(ReadError::Invalid(causes.join(". Also, ")));
+            return Err(ReadError::Invalid(SafeText::join(causes, ". Also, ")));
         }
 
         let (counts, as_of) = (
@@ -222,6 +230,7 @@ impl CsvBook {
                     unusable_count: counts.unusable_borrower_count,
                     sums: book.usable_sums,
                     id_sketch: summary.id_sketch.to_bytes(),
+                    sketch_key_id: None,
                 }),
                 digest: summary.compute_digest(header),
             },
@@ -240,8 +249,55 @@ impl CsvBook {
             },
             contract_gaps,
             trailers: summary.list_trailers(),
+            has_leading_as_of: (summary.as_of)
+                .is_some_and(|(row, _)| Some(row) <= summary.last_data_row),
             book,
         })
+    }
+
+    /// Reads the book's file at `path` again.
+    fn visit_file(
+        &self,
+        path: &Path,
+        config: &CsvConfig,
+        visitor: RecordVisitor,
+    ) -> Result<(), CsvError> {
+        let visit_rows = || {
+            let input = File::open(path)?;
+            let byte_count = input.metadata()?.len() as usize;
+            let mut input = CsvInput {
+                input,
+                byte_count,
+                config,
+            };
+            let preamble = input.read_preamble()?;
+            input.visit_rows(&preamble, self.book.get_rules(), visitor)
+        };
+        visit_rows().map_err(|error| error.with_path(path))
+    }
+
+    /// Reads the book's file again, and counts the borrowers whose checks fail since another borrower's row
+    /// can be theirs. That takes several lookups for each row, so a load does not count them.
+    pub fn count_ambiguous_borrowers(
+        &self,
+        path: &Path,
+        config: &CsvConfig,
+    ) -> Result<usize, CsvError> {
+        let borrowers = Mutex::new(HashSet::new());
+        self.visit_file(path, config, &|record| {
+            for cell in record
+                .row
+                .holders
+                .iter()
+                .filter(|cell| self.book.has_ambiguous_row(cell))
+            {
+                borrowers
+                    .lock()
+                    .extend(self.get_rules().id_schemes.parse_cell(cell));
+            }
+            Ok(())
+        })?;
+        Ok(borrowers.into_inner().len())
     }
 
     /// Reads the book's file again, and returns the spellings of up to 1,000 conflicting borrowers.
@@ -254,31 +310,19 @@ impl CsvBook {
             self.book.get_rules(),
             Mutex::new(BTreeMap::<u64, BTreeSet<String>>::new()),
         );
-        let visit_file = || {
-            let input = File::open(path)?;
-            let byte_count = input.metadata()?.len() as usize;
-            let mut input = CsvInput {
-                input,
-                byte_count,
-                config,
-            };
-            let preamble = input.read_preamble()?;
-            input.visit_rows(&preamble, rules, &|record| {
-                for &spelling in record.row.holders {
-                    let key = rules.id_schemes.parse_cell(spelling).ok();
-                    if let Some(key) = key.filter(|key| self.book.has_conflict(key)) {
-                        let (mut conflicts, hash) = (conflicts.lock(), key.get_hash());
-                        if conflicts.len() < MAX_LISTED_CONFLICT_COUNT
-                            || conflicts.contains_key(&hash)
-                        {
-                            conflicts.entry(hash).or_default().insert(spelling.into());
-                        }
+        self.visit_file(path, config, &|record| {
+            for &spelling in record.row.holders {
+                let key = rules.id_schemes.parse_cell(spelling).ok();
+                if let Some(key) = key.filter(|key| self.book.has_conflict(key)) {
+                    let (mut conflicts, hash) = (conflicts.lock(), key.get_hash());
+                    if conflicts.len() < MAX_LISTED_CONFLICT_COUNT || conflicts.contains_key(&hash)
+                    {
+                        conflicts.entry(hash).or_default().insert(spelling.into());
                     }
                 }
-                Ok(())
-            })
-        };
-        visit_file().map_err(|error| error.with_path(path))?;
+            }
+            Ok(())
+        })?;
         Ok(conflicts.into_inner().into_values().collect())
     }
 
@@ -313,7 +357,7 @@ impl CsvBook {
 
     /// Returns what a plain book must add to satisfy the contract, if anything.
     pub fn describe_contract_gaps(&self) -> Option<String> {
-        format_contract_gaps(&self.contract_gaps)
+        format_contract_gaps(&self.contract_gaps).map(|text| text.to_string())
     }
 
     /// Returns the line of `PATH.confirm` that confirms this book.
@@ -327,80 +371,96 @@ impl CsvBook {
     }
 }
 
-/// Describes `error` with the ID and the first rows of its loan, by reading `input` again.
+/// Describes `error` with the first rows of its loan, by reading `input` again.
 fn name_loan(
     input: &mut CsvInput<impl Read + Seek + Send>,
     preamble: &Preamble,
     rules: &BookRules,
     error: BookError,
-) -> String {
-    let Some(key) = error.get_unnamed_loan() else {
-        return error.to_string();
+) -> SafeText {
+    let BookError::Loan { key, .. } = error else {
+        return error.into();
     };
-    let loan_ids = Mutex::new(BTreeMap::new());
+    let rows = Mutex::new(BTreeSet::new());
     let result = input.visit_rows(preamble, rules, &|record| {
-        if LoanKey::new(record.row.loan_id) == key && loan_ids.lock().len() < MAX_LISTED_ROW_COUNT {
-            (loan_ids.lock()).insert((record.get_row)(), record.row.loan_id.to_owned());
+        if LoanKey::new(record.row.loan_id) == key && rows.lock().len() < MAX_LISTED_ROW_COUNT {
+            rows.lock().insert((record.get_row)());
         }
         Ok(())
     });
-    let loan_ids = loan_ids.into_inner();
-    match (result, loan_ids.values().next()) {
-        (Ok(()), Some(loan_id)) => {
-            let rows = Vec::from_iter(loan_ids.keys().map(usize::to_string)).join(", ");
-            format!("rows {rows}: {}", error.with_loan_id(loan_id))
-        }
-        _ => error.to_string(),
+    let (rows, cause) = (rows.into_inner(), SafeText::from(error));
+    match result.is_ok() && !rows.is_empty() {
+        true => format_safe!("rows {}: {}", SafeText::join(rows, ", "), cause),
+        false => cause,
     }
 }
 
 /// Returns an instruction for each part of the contract that a file lacks.
-fn list_contract_gaps(preamble: &Preamble, summary: &Summary, book: &Book) -> Vec<String> {
+fn list_contract_gaps(preamble: &Preamble, summary: &Summary, book: &Book) -> Vec<SafeText> {
     // The column `as_of` is undeclared only in a plain book, which does not read it.
     let is_as_of = |name: &String| normalize_name(name) == normalize_name(AS_OF_COLUMN);
-    let names = (preamble.undeclared_names.iter())
-        .filter(|name| !is_as_of(name) && (!name.is_empty() || summary.has_unnamed_values));
-    let names = Vec::from_iter(BTreeSet::from_iter(names.take(MAX_LISTED_COLUMN_COUNT)));
-    let declaration = format!(
-        "declare the columns {names:?} in [agent.positions]: in co_borrower_columns if a column names a further holder of the loan, and otherwise in ignored_columns"
+    let names = &preamble.undeclared_names;
+    let indexes = Vec::from_iter(
+        (0..names.len())
+            .filter(|&index| {
+                !is_as_of(&names[index]) && (!names[index].is_empty() || summary.has_unnamed_values)
+            })
+            .take(MAX_LISTED_COLUMN_COUNT),
+    );
+    let columns = match &preamble.quoted_names {
+        Some(quoted) => {
+            let quoted = BTreeSet::from_iter(indexes.iter().map(|&index| quoted[index].clone()));
+            format_safe!("[{}]", SafeText::join(quoted, ", "))
+        }
+        None => {
+            let numbers = indexes
+                .iter()
+                .map(|&index| preamble.header.undeclared_indexes[index] + 1);
+            format_safe!(
+                "with the numbers {}, by their names,",
+                SafeText::join(numbers, ", ")
+            )
+        }
+    };
+    let declaration = format_safe!(
+        "declare the columns {} in [agent.positions]: in co_borrower_columns if a column names a further holder of the loan, and otherwise in ignored_columns",
+        columns
     );
     let requirements = [
         (
             preamble.header.loan_index.is_some(),
-            "add the column loan_id, with an ID for each loan that is unique in the bank",
+            "add the column loan_id, with an ID for each loan that is unique in the bank".into(),
         ),
         (
             book.repeated_loan.is_none(),
-            "give each loan its own loan_id, and each of its holders one row",
+            "give each loan its own loan_id, and each of its holders one row".into(),
         ),
-        (names.is_empty(), &declaration),
+        (indexes.is_empty(), declaration),
         (
             summary.has_totals(),
-            "add control totals, a row with the ID Total and the sum of each amount column",
+            "add control totals, a row with the ID Total and the sum of each amount column".into(),
         ),
         (
             summary.has_row_count(),
-            "add a row count, a line TRL,N where N is the number of loans' rows",
+            "add a row count, a line TRL,N where N is the number of loans' rows".into(),
         ),
         (
             summary.as_of.is_some() || preamble.undeclared_names.iter().any(is_as_of),
-            "add a line as_of,TIME with the time up to which the book has every booking, such as 2027-01-09T02:00:00Z",
+            "add a line as_of,TIME with the time up to which the book has every booking, such as 2027-01-09T02:00:00Z".into(),
         ),
     ];
     let gaps = requirements.into_iter().filter(|(is_met, _)| !is_met);
-    gaps.map(|(_, instruction)| instruction.into()).collect()
+    gaps.map(|(_, instruction)| instruction).collect()
 }
 
-fn format_contract_gaps(gaps: &[String]) -> Option<String> {
-    let steps = Vec::from_iter(
-        (1..)
-            .zip(gaps)
-            .map(|(number, gap)| format!("({number}) {gap}")),
-    );
-    (!steps.is_empty()).then(|| {
-        format!(
+fn format_contract_gaps(gaps: &[SafeText]) -> Option<SafeText> {
+    let steps = (1_usize..)
+        .zip(gaps)
+        .map(|(number, gap)| format_safe!("({}) {}", number, *gap));
+    (!gaps.is_empty()).then(|| {
+        format_safe!(
             "the file could hide debt, since it does not satisfy the book contract: {}. Only a trial should set require_totals = false instead",
-            steps.join("; ")
+            SafeText::join(steps, "; ")
         )
     })
 }

@@ -19,6 +19,7 @@ use std::{path::Path, sync::Arc, thread};
 
 use bulwark_types::{
     book::{BookVersion, BookVersions},
+    keys::RootSecret,
     topology::Topology,
 };
 use metrics::gauge;
@@ -48,15 +49,21 @@ pub struct CsvFile {
 }
 
 impl CsvFile {
-    /// Fails if the file cannot be opened. Any fault of its content only fails the lookups.
+    /// Fails if there is no such file. Any other fault only fails the lookups, so that the agent reports it.
     pub fn open(
         config: CsvConfig,
         data_directory: &Path,
+        secret: &RootSecret,
         topology: watch::Receiver<Arc<Topology>>,
     ) -> Result<Arc<Self>, CsvError> {
-        FileVersion::read(&config.path)?;
+        if FileVersion::find(&config.path).is_none() {
+            FileVersion::read(&config.path)?;
+        }
         gauge!("bulwark_agent_book_max_age_seconds").set(config.get_max_age_seconds() as f64);
-        let mut loader = Loader::new(BookGuard::new(config, data_directory), topology);
+        let mut loader = Loader::new(
+            BookGuard::new(config, data_directory).with_secret(secret),
+            topology,
+        );
         let (source, weak_source) = (loader.source.clone(), Arc::downgrade(&loader.source));
         thread::spawn(move || {
             while let Some(()) = weak_source

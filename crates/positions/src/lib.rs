@@ -16,8 +16,8 @@ mod threads;
 pub use book::{Book, BookBuilder, BookStatistics, RowWriter};
 use bulwark_node::agent_config as config;
 pub use contract::{
-    BORROWER_COLUMN, BookError, BookRules, ControlRecord, LOAN_COLUMN, LoanFault, LoanKey, LoanRow,
-    check_age,
+    BORROWER_COLUMN, BookError, BookRules, ControlRecord, LOAN_COLUMN, LoanFault, LoanKey,
+    LoanLabel, LoanRow, check_age,
 };
 pub use csv_book::records::{Field, QuoteError, RecordReader};
 pub use csv_book::{CsvBook, CsvError, CsvStatistics};

@@ -26,7 +26,7 @@ pub enum PositionError {
 }
 
 enum Backend {
-    Empty,
+    Empty(watch::Sender<BookVersions>),
     Csv(Arc<CsvFile>),
     Postgresql(Box<PostgresqlSource>),
 }
@@ -44,7 +44,12 @@ impl PositionSource {
         crate::postgresql::register_counters();
         let base_directory = &context.config_directory;
         let source = Self(match config {
-            PositionSourceConfig::None {} => Backend::Empty,
+            PositionSourceConfig::None {} => Backend::Empty(watch::Sender::new(BookVersions {
+                active: Some(BookVersion::without_source(
+                    crate::book::compute_rows_digest(0),
+                )),
+                ..BookVersions::default()
+            })),
             PositionSourceConfig::Csv(config) => {
                 let mut config = config.clone();
                 config.path = base_directory.join(&config.path);
@@ -52,6 +57,7 @@ impl PositionSource {
                 Backend::Csv(CsvFile::open(
                     config,
                     data_directory,
+                    &context.root_secret.borrow(),
                     context.topology.clone(),
                 )?)
             }
@@ -71,10 +77,10 @@ impl PositionSource {
     /// Answers `request` from one book.
     pub async fn read_book(&self, request: LookupRequest<'_>) -> Result<Lookup, PositionError> {
         Ok(match &self.0 {
-            Backend::Empty => Lookup {
+            Backend::Empty(versions) => Lookup {
                 positions: vec![Position::default(); request.applicants.len()],
                 is_booked: vec![false; request.funded_loans.len()],
-                version: None,
+                version: versions.borrow().active,
                 as_of: None,
             },
             Backend::Csv(file) => file.get_book().await?.answer_request(request),
@@ -82,12 +88,12 @@ impl PositionSource {
         })
     }
 
-    /// Returns the versions of the books that the source has validated, or `None` if its books have none.
-    pub fn subscribe_versions(&self) -> Option<watch::Receiver<BookVersions>> {
+    /// Returns the versions of the books that the source has validated.
+    pub fn subscribe_versions(&self) -> watch::Receiver<BookVersions> {
         match &self.0 {
-            Backend::Csv(file) => Some(file.subscribe_versions()),
-            Backend::Postgresql(source) => Some(source.subscribe_versions()),
-            Backend::Empty => None,
+            Backend::Csv(file) => file.subscribe_versions(),
+            Backend::Postgresql(source) => source.subscribe_versions(),
+            Backend::Empty(versions) => versions.subscribe(),
         }
     }
 
@@ -96,7 +102,7 @@ impl PositionSource {
         match &self.0 {
             Backend::Csv(file) => file.load_staged().await,
             Backend::Postgresql(source) => source.request_snapshot(),
-            Backend::Empty => {}
+            Backend::Empty(_) => {}
         }
     }
 
@@ -110,7 +116,7 @@ impl PositionSource {
     /// Returns the error that a lookup would get now, if any.
     async fn check_health(&self) -> Result<(), PositionError> {
         match &self.0 {
-            Backend::Empty => crate::BookStatistics::default().export_metrics(),
+            Backend::Empty(_) => crate::BookStatistics::default().export_metrics(),
             Backend::Csv(file) => file.check_health().await?,
             Backend::Postgresql(source) => source.check_health().await?,
         }

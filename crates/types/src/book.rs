@@ -37,6 +37,23 @@ pub struct BookVersion {
     pub is_postdated: bool,
 }
 
+impl BookVersion {
+    /// Returns the book of an agent with `source = "none"`. It has the `digest` of a book without rows, and
+    /// precedes every other, so it counts only while the bank has no book or an empty one.
+    pub fn without_source(digest: [u8; 16]) -> Self {
+        Self {
+            as_of: Timestamp(0),
+            digest,
+            is_postdated: false,
+        }
+    }
+
+    /// Returns false for the result of [`Self::without_source`].
+    pub fn has_source(&self) -> bool {
+        self.as_of != Timestamp(0)
+    }
+}
+
 /// Returns whether a book that existed at `time` cannot have every booking up to `as_of`.
 pub fn is_postdated(as_of: Timestamp, time: Timestamp) -> bool {
     as_of > time.add_ms(MAX_AS_OF_SKEW_MS)

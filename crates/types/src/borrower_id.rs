@@ -29,7 +29,7 @@ pub use self::{
     format::BorrowerIdFormat,
     free_form::build_free_form_key_text,
     matcher::{SchemeDeclaration, SchemeError},
-    numeric_loss::is_rounded_number,
+    numeric_loss::{is_rounded_number, is_short_mantissa},
     reading::IdReading,
     schemes::IdSchemes,
     template::TemplateError,
@@ -55,6 +55,10 @@ pub enum BorrowerIdError {
     Placeholder,
     #[error("the ID is a number in scientific notation, which loses digits; store it as text")]
     ScientificNotation,
+    #[error(
+        "the ID has only zeros after its first three digits, as after scientific notation in a spreadsheet; if IDs are text from booking to export, set has_exact_ids = true in [agent.positions]"
+    )]
+    ShortMantissa,
     #[error("the ID is a number that ends in a decimal point; omit the point")]
     DecimalPoint,
     #[error(

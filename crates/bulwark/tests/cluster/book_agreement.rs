@@ -400,3 +400,59 @@ async fn future_book_supersedes_no_correction_after_a_new_copy_or_a_lost_data_di
         fixture.wait_for_fault(0, "in the future").await;
     }
 }
+
+#[tokio::test]
+async fn agent_without_a_source_contributes_only_while_the_newest_book_is_empty() {
+    let (fixture, agents) = (Fixture::start(1, 2).await, AGENTS.map(parse_node));
+    let switch_book = async |book: &str, fingerprint: &str| {
+        let command = fixture.stage_book(0, book);
+        fs::write(
+            fixture.get_book_path(0).with_extension("confirm"),
+            fingerprint,
+        )
+        .unwrap();
+        run_successfully(&fixture.workspace, &command).await;
+    };
+    switch_book(&format_book(SystemTime::now(), true), "").await;
+    let directory = fixture.cluster.get_process_directory(agents[1]);
+    let mut config = directory.read_config().unwrap();
+    config.agent.as_mut().unwrap().positions = PositionSourceConfig::None {};
+    fixture.cluster.stop_process(agents[1]).await;
+    directory.write_config(&config).unwrap();
+    fixture.cluster.spawn_process(agents[1]).unwrap();
+    fixture.wait_for_fault(1, "has had a book").await;
+    fixture.cluster.stop_process(agents[0]).await;
+    fixture.assert_outcomes("refused").await;
+
+    crate::agents::start_agent(&fixture.cluster, agents[0]).await;
+    let as_of = Timestamp::from(SystemTime::now());
+    let empty_book = format!("loan_id,{CSV_HEADER}Total,,0,0,0\nTRL,0\nas_of,{as_of}\n");
+    fs::write(fixture.workspace.join("empty.csv"), &empty_book).unwrap();
+    let report = run_successfully(&fixture.workspace, "book check empty.csv").await;
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    switch_book(&empty_book, report["fingerprint"].as_str().unwrap()).await;
+    let process = fixture.cluster.get_process(agents[1]).unwrap();
+    wait_until("the second agent is ready", async || {
+        let response = reqwest::get(format!("{}/readyz", process.admin_url)).await;
+        response.is_ok_and(|response| response.status() == 200)
+    })
+    .await;
+    fixture.cluster.stop_process(agents[0]).await;
+    fixture.assert_outcomes("approved").await;
+}
+
+#[tokio::test]
+async fn book_check_refuses_an_older_book_while_the_agent_has_none() {
+    let fixture = Fixture::start(1, 1).await;
+    let command = fixture.stage_book(0, &format_book(SystemTime::now(), true));
+    run_successfully(&fixture.workspace, &command).await;
+    let newest_book = fs::read_to_string(fixture.get_book_path(0)).unwrap();
+    fs::write(fixture.get_book_path(0), "truncated").unwrap();
+    fixture.wait_for_fault(0, "expected a header").await;
+    let command = command.replace("switch", "check export.csv");
+    let export_path = fixture.workspace.join("export.csv");
+    fs::write(&export_path, fixture.former_book.replace("L0,", "M0,")).unwrap();
+    assert_refused(&fixture.workspace, &command, &["older than another book"]).await;
+    fs::write(&export_path, newest_book).unwrap();
+    run_successfully(&fixture.workspace, &command).await;
+}

@@ -87,12 +87,12 @@ async fn book_that_could_hide_debt_gives_no_verdict_and_its_correction_the_right
     assert_eq!(fixture.run_check("200000001").await, Declined);
 
     replace_loans(fixture, "", &["L7,2000OOOO1,DEBT"]);
-    assert_book_refused(fixture, &[r#"loan_id "L7""#]).await;
+    assert_book_refused(fixture, &["row 2, column borrower_id"]).await;
 
     // One such loan is affordable, and two are not.
     let row = "L1,200000001,10000000,0,150000";
     replace_loans(fixture, "", &[row, row]);
-    assert_book_refused(fixture, &["two rows of one holder", r#"loan_id "L1""#]).await;
+    assert_book_refused(fixture, &["two rows of one holder", "rows 2, 3: "]).await;
     replace_loans(fixture, "", &[row]);
     assert_eq!(fixture.run_check("200000001").await, Approved);
     replace_loans(fixture, "", &[row, "L2,200-00-0001,10000000,0,150000"]);
@@ -119,7 +119,7 @@ async fn book_that_could_hide_debt_gives_no_verdict_and_its_correction_the_right
 async fn consortium_can_admit_a_bounded_and_visible_unattributed_balance() {
     let fixture = &start_deployment(5000).await;
     replace_loans(fixture, "", &["L1,200000001,DEBT", "L7,unknown,5001,0,1"]);
-    assert_book_refused(fixture, &["max_unattributed_balance_cents", "L7"]).await;
+    assert_book_refused(fixture, &["max_unattributed_balance_cents", "rows 3: "]).await;
     replace_loans(fixture, "", &["L1,200000001,DEBT", "L7,unknown,5000,0,1"]);
     assert_eq!(fixture.run_check("200000001").await, Declined);
     let report = run_successfully(&fixture.workspace, &build_check_command(fixture)).await;

@@ -30,10 +30,12 @@ impl Ledger {
             self.wait_for_leader_time().await?,
             (self.get_view)().topology.get_agent_count(bank),
         );
+        let is_adopted = self.get_record().is_adopted;
         let command = {
             let state = &self.shared.core.lock().state;
-            // Every switch has needed the first shard.
-            let has_every_book = self.shard == ShardId(0) && state.get_recovery_id() == 0;
+            // Every switch has needed the first shard, except those from before the cluster's adoption.
+            let has_every_book =
+                self.shard == ShardId(0) && state.get_recovery_id() == 0 && !is_adopted;
             let required_agent_count = if has_every_book {
                 0
             } else {

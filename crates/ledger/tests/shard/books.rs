@@ -2,15 +2,18 @@
 
 use bulwark_messages::{
     batch_api::Vote,
-    ledger_api::{BankRequest, BankResponse},
+    ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse},
 };
 use bulwark_types::{
     book::{BookClaim, BookReport, NewestBook},
-    ids::BankId,
+    ids::{AgentId, BankId, NodeId},
     time::Timestamp,
 };
 
-use crate::support::client::{Client, expect_variant};
+use crate::support::{
+    Shard,
+    client::{Client, expect_variant},
+};
 
 const LENDER: BankId = BankId(3);
 
@@ -58,5 +61,38 @@ async fn vote_from_a_replaced_book_admits_no_job() {
     tokio::select! {
         () = check_claims => {}
         never = client.renew_leases_forever() => match never {},
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn adopted_shard_admits_no_book_until_every_agent_has_reported_its_own() {
+    for is_adopted in [false, true] {
+        let shard = Shard::create_with_record(|record| record.is_adopted = is_adopted).await;
+        shard.add_agent(LENDER);
+        // The second agent has a book that the first one's has replaced, and starts first.
+        for (index, as_of_ms, expected) in [(1, 1, !is_adopted), (0, 2, true)] {
+            let claim = build_claim(as_of_ms, 1);
+            let report = BookReport {
+                newest: Some(NewestBook { claim, key_id: 1 }),
+                has_own_book: true,
+                ..BookReport::default()
+            };
+            let request = BankRequest::ExchangeBook {
+                report,
+                known_status: None,
+            };
+            let agent = NodeId::Agent(AgentId {
+                bank: LENDER,
+                index,
+            });
+            let response =
+                shard.send_request(agent, LedgerRequest::Bank(Default::default(), request));
+            let response = expect_variant!(response.await, LedgerResponse::Bank);
+            let status = expect_variant!(response, BankResponse::Book);
+            assert_eq!(
+                (status.newest, status.is_confirmed),
+                (report.newest, expected)
+            );
+        }
     }
 }

@@ -69,7 +69,12 @@ pub async fn run_benchmark(workload: Workload) -> Result<()> {
 
     let (_sender, topology) = watch::channel(build_topology());
     let (idle_bytes, start) = (read_memory_bytes("VmRSS")?, Instant::now());
-    let file = CsvFile::open(config.clone(), directory.path(), topology)?;
+    let file = CsvFile::open(
+        config.clone(),
+        directory.path(),
+        &bulwark_types::keys::RootSecret::generate(&mut rand::rng()),
+        topology,
+    )?;
     while let Err(error) = file.get_book().await {
         anyhow::ensure!(start.elapsed() < LOAD_TIMEOUT, error);
         tokio::time::sleep(POLL_INTERVAL).await;

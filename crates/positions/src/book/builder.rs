@@ -21,7 +21,7 @@ use super::{
     totals::Totals,
 };
 use crate::{
-    contract::{BookError, BookRules, LoanKey, LoanRow, shorten_text},
+    contract::{BookError, BookRules, LoanKey, LoanLabel, LoanRow},
     position::Position,
     threads::run_threads,
 };
@@ -46,7 +46,7 @@ struct BorrowerRow {
 struct RowSummary {
     row_hash_sum: u128,
     excesses: HashMap<LoanKey, [i128; VALUE_COUNT]>,
-    unattributed_loans: Vec<(String, LoanKey)>,
+    unattributed_loans: Vec<(LoanLabel, LoanKey)>,
 }
 
 /// What one thread finds in the partitions that it sorts.
@@ -161,9 +161,8 @@ impl BookBuilder {
         rows.unattributed_loans.dedup();
         totals.check_unattributed_debt(&rules).map_err(|fault| {
             let (loan_id, key) = &rows.unattributed_loans[0];
-            BookError::for_loan(*key, fault).with_loan_id(loan_id)
+            BookError::for_loan(*key, fault).with_label(loan_id.clone())
         })?;
-        let hash = digest(&SHA256, &rows.row_hash_sum.to_le_bytes());
         let unattributed_loans = rows.unattributed_loans.into_iter();
         Ok(Book {
             statistics: BookStatistics {
@@ -173,10 +172,12 @@ impl BookBuilder {
                 unusable_borrower_count: summary.unusable_borrower_count,
                 conflicting_borrower_count: summary.conflicting_hashes.len(),
                 unattributed_loan_count: totals.unattributed_loan_count as usize,
-                unattributed_loan_ids: unattributed_loans.map(|(loan_id, _)| loan_id).collect(),
+                unattributed_loan_ids: unattributed_loans
+                    .filter_map(|(label, _)| label.as_text().map(String::from))
+                    .collect(),
             },
             usable_sums: summary.usable_sums,
-            digest: std::array::from_fn(|index| hash.as_ref()[index]),
+            digest: compute_rows_digest(rows.row_hash_sum),
             rules,
             amount_rules,
             holdings: self.holdings.into_table(),
@@ -287,7 +288,7 @@ impl RowWriter<'_> {
             } else {
                 let loans = &mut summary.lock().unattributed_loans;
                 if loans.len() < MAX_LISTED_LOAN_COUNT {
-                    loans.push((shorten_text(row.loan_id), loan));
+                    loans.push((LoanLabel::from_row(row, &rules.id_schemes), loan));
                 }
             }
         }
@@ -335,6 +336,12 @@ impl RowWriter<'_> {
         self.builder.writer_count.fetch_sub(1, Ordering::Relaxed);
         Ok(())
     }
+}
+
+/// Returns the digest of a book whose rows' hashes add up to `row_hash_sum`.
+pub(crate) fn compute_rows_digest(row_hash_sum: u128) -> [u8; 16] {
+    let hash = digest(&SHA256, &row_hash_sum.to_le_bytes());
+    std::array::from_fn(|index| hash.as_ref()[index])
 }
 
 fn hash_spelling(cell: &str) -> u32 {

@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    contract::{BookError, BookRules, LoanFault, LoanKey, LoanRow},
+    contract::{BookError, BookRules, LoanFault, LoanKey, LoanLabel, LoanRow},
     position::Position,
 };
 
@@ -141,7 +141,9 @@ pub fn parse_row(
     assumptions: u8,
     holdings: &mut Vec<(Holding, usize)>,
 ) -> Result<(), BookError> {
-    let build_error = |fault| BookError::for_loan(loan, fault).with_loan_id(row.loan_id);
+    let build_error = |fault| {
+        BookError::for_loan(loan, fault).with_label(LoanLabel::from_row(row, &rules.id_schemes))
+    };
     if rules.require_unique_loans && row.loan_id.trim_ascii().is_empty() {
         return Err(build_error(LoanFault::EmptyLoanId));
     }
@@ -152,7 +154,7 @@ pub fn parse_row(
         row.holders
     };
     for (holder_index, cell) in cells.iter().enumerate() {
-        let borrower = match rules.id_schemes.parse_cell(cell) {
+        let borrower = match rules.parse_holder(cell) {
             Ok(borrower) => borrower,
             Err(_) if rules.max_unattributed_balance_cents > 0 => BorrowerKey::default(),
             Err(cause) => {

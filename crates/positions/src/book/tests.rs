@@ -149,12 +149,59 @@ fn negative_amount_fails_its_holder_unless_credit_balances_are_declared() {
 }
 
 #[test]
+fn loan_id_that_can_be_the_text_of_other_cells_is_not_quoted() {
+    let row = build_row("L-1", &["98x7"], [0; 3]);
+    for row in [
+        LoanRow {
+            loan_id: "L-1,0001,7,0,1",
+            ..row
+        },
+        LoanRow {
+            loan_id: "0001",
+            ..row
+        },
+        LoanRow {
+            amounts: [Some(7), Some(0), None],
+            ..row
+        },
+    ] {
+        let message = build_book(&build_rules(), &[row])
+            .err()
+            .unwrap()
+            .to_string();
+        assert!(!message.contains(row.loan_id), "{message}");
+    }
+}
+
+#[test]
+fn id_that_can_be_scientific_notation_is_unreadable_and_fails_no_other_borrower() {
+    let mut rules = BookRules {
+        id_schemes: IdSchemes::from_templates(&["9{12}"]).unwrap(),
+        ..build_rules()
+    };
+    let rows = [build_row("L1", &["100000000000"], [7, 0, 1])];
+    let cause = bulwark_types::borrower_id::BorrowerIdError::ShortMantissa;
+    assert_eq!(
+        find_fault(&rules, &rows),
+        Some(LoanFault::UnreadableHolder {
+            holder_index: 0,
+            cause
+        })
+    );
+    rules.has_exact_ids = true;
+    let book = build_book(&rules, &rows).unwrap();
+    let amounts =
+        ["100000000000", "100000000002", "100499999999"].map(|id| get_amounts(&book, &[id]));
+    assert_eq!(amounts, [Some([7, 0, 1]), Some([0; 3]), Some([0; 3])]);
+}
+
+#[test]
 fn unreadable_holder_refuses_the_book_and_names_only_its_loan() {
     for holders in [&["98x7"][..], &["0001", "98x7"], &[""], &[]] {
-        let error = build_book(&build_rules(), &[build_row("L\n1", holders, [0; 3])]);
+        let error = build_book(&build_rules(), &[build_row("L-1", holders, [0; 3])]);
         let message = error.err().unwrap().to_string();
         assert!(
-            message.ends_with(r#"(loan_id "L\n1")"#) && !message.contains("98x7"),
+            message.ends_with(r#"(loan_id "L-1")"#) && !message.contains("98x7"),
             "{message}"
         );
     }
@@ -354,7 +401,6 @@ fn id_that_a_numeric_type_has_changed_hides_no_debt() {
         (&["9{16}"], "4000000000000113", "4000000000000110"),
         (&["9{16}"], "4000000000000117", "4000000000000120"),
         (&["9{12}"], "123456789012", "123457000000"),
-        (&["9{18}"], "123456789012345678", "123000000000000000"),
         (&["9{18}"], "004000000000000113", "004000000000000110"),
         (&["9{18}"], "123456789012345678", "123456789012345680"),
         (&["9{19}"], "1234567890123456789", "1234567890123456768"),

@@ -1,34 +1,36 @@
 //! Reads a file in chunks of whole records, which threads parse independently.
 
-use std::{
-    fmt,
-    io::{self, Read},
-};
+use std::io::{self, Read};
 
 use memchr::memchr_iter;
 use zeroize::Zeroizing;
 
-use super::records::measure_complete_records;
+use super::{
+    records::measure_complete_records,
+    safe_text::{Loggable, SafeText, format_safe},
+};
 
 /// The size of a chunk, and so the limit of a record.
 pub const CHUNK_BYTES: usize = 1 << 20;
 
-/// A fault of one line. The message has no amount and no borrower ID.
+/// A fault of one line.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[error("row {row}{message}")]
 pub struct RowError {
     pub row: usize,
-    message: String,
+    message: SafeText,
 }
 
+impl Loggable for RowError {}
+
 impl RowError {
-    pub fn new(row: usize, cause: impl fmt::Display) -> Self {
-        let message = format!(": {cause}");
+    pub fn new(row: usize, cause: impl Loggable) -> Self {
+        let message = format_safe!(": {}", cause);
         Self { row, message }
     }
 
-    pub fn for_column(row: usize, column: &str, cause: impl fmt::Display) -> Self {
-        let message = format!(", column {column}: {cause}");
+    pub fn for_column(row: usize, column: impl Loggable, cause: impl Loggable) -> Self {
+        let message = format_safe!(", column {}: {}", column, cause);
         Self { row, message }
     }
 }

@@ -235,7 +235,6 @@ fn repeated_loan_is_named_with_its_rows_although_the_totals_include_it() {
     ] {
         let text = build_text("", &format!("L1,b-1,987,0,1\nL2,b-2,1,0,0\n{last_row}"));
         assert_refused(parse_text(&text, ""), expected);
-        assert_refused(parse_text(&text, ""), r#"(loan_id "L1")"#);
         assert_refused(parse_text(&text, "require_totals = false"), expected);
         let plain = parse_text(
             &text[..text.find("as_of").unwrap()],
@@ -298,9 +297,7 @@ fn unreadable_id_names_its_loan_unless_the_consortium_admits_its_balance() {
             parse_with_limit(986),
             "max_unattributed_balance_cents, which is 986",
         );
-        for cents in [0, 986] {
-            assert_refused(parse_with_limit(cents), r#"(loan_id "L7")"#);
-        }
+        assert_refused(parse_with_limit(986), "rows 3: ");
         let book = parse_with_limit(987).unwrap();
         assert_eq!(get_amounts(&book, "b-2"), DEBT);
         assert_eq!(book.statistics.counts.unattributed_loan_ids, ["L7"]);
@@ -470,5 +467,52 @@ fn trailing_delimiter_is_no_undeclared_column() {
             get_amounts(&parse_text(&text, "").expect(&text), "b-2"),
             DEBT
         );
+    }
+}
+
+#[test]
+fn declaration_covers_no_column_with_another_name() {
+    let parse_columns = |names: &[u8], settings: &str| {
+        let text = build_text(",#,NAME", "L1,b-1,987,0,1,1,b-2");
+        let (start, end) = text.split_once("NAME").unwrap();
+        parse_file(
+            &[start.as_bytes(), names, end.as_bytes()].concat(),
+            settings,
+            SCHEME,
+            0,
+        )
+    };
+    // The first two are Cyrillic in Windows-1251.
+    for (name, other, declared) in [
+        (&b"\xd1\xee\xe7"[..], "#", r"\xd1\xee\xe7"),
+        (b"\xd1\xee 2", r"\xc8\xec 2", r"\xd1\xee 2"),
+        ("№".as_bytes(), "%", "№"),
+        (b"", "#", ""),
+    ] {
+        let result = parse_columns(name, &format!("ignored_columns = ['#', '{other}']"));
+        assert_refused(result, &format!("declare the columns [{declared:?}]"));
+        let settings = format!("ignored_columns = ['#']\nco_borrower_columns = ['{declared}']");
+        if !name.is_empty() {
+            assert_eq!(
+                get_amounts(&parse_columns(name, &settings).unwrap(), "b-2"),
+                DEBT
+            );
+        }
+    }
+}
+
+#[test]
+fn borrowers_whose_checks_fail_for_a_rounded_id_are_counted() {
+    let rows = (0..20_u64).map(|index| format!("L{index},{},1,0,0", 4_100_200_300_400_500 + index));
+    let text = build_text("", &Vec::from_iter(rows).join("\n"));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &text).unwrap();
+    for (settings, expected) in [("", 18), ("has_exact_ids = true", 0)] {
+        let book = parse_file(text.as_bytes(), settings, "9{16}", 0).unwrap();
+        let count = book.count_ambiguous_borrowers(file.path(), &CsvConfig::default());
+        let failed_ids = (0..20_u64).filter(|index| {
+            get_amounts(&book, &(4_100_200_300_400_500 + index).to_string()).is_none()
+        });
+        assert_eq!([count.unwrap(), failed_ids.count()], [expected; 2]);
     }
 }

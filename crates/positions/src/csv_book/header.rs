@@ -1,17 +1,15 @@
 //! Finds the header, and checks that a record has its columns.
 
 use bulwark_sealing::VALUE_COUNT;
-use bulwark_types::time::Timestamp;
+use bulwark_types::{borrower_id::is_invisible, time::Timestamp};
 
 use super::{
     as_of::{AS_OF_COLUMN, parse_as_of_line},
     chunks::{Chunk, RowError},
     records::{Field, RecordReader},
+    safe_text::{SafeText, format_safe},
 };
-use crate::{
-    AMOUNT_COLUMNS, BORROWER_COLUMN, LOAN_COLUMN, amount::is_amount, config::CsvConfig,
-    contract::shorten_text,
-};
+use crate::{AMOUNT_COLUMNS, BORROWER_COLUMN, LOAN_COLUMN, amount::is_amount, config::CsvConfig};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Excel's first line `sep=;`, without the delimiter.
@@ -43,6 +41,8 @@ pub struct Preamble {
     pub header: Header,
     /// The names of the header's undeclared columns, as the file spells them.
     pub undeclared_names: Vec<String>,
+    /// The same names for messages. `None` if any of them can be a row's cell.
+    pub quoted_names: Option<Vec<SafeText>>,
     /// Each `as_of` above the header, with its row number.
     pub as_of_lines: Vec<(usize, Timestamp)>,
     /// The row number of the header.
@@ -57,6 +57,28 @@ pub struct Preamble {
 pub fn normalize_name(name: &str) -> String {
     name.to_lowercase()
         .replace(|c: char| !c.is_alphanumeric(), "")
+}
+
+/// Returns whether the name of a column is the `declared` one. Unlike [`normalize_name`], this tells apart
+/// names of only symbols, and names that differ in a character outside ASCII.
+fn is_declared_name(name: &str, declared: &str) -> bool {
+    let normalize = |name: &str| {
+        let mut name = name.to_lowercase();
+        name.retain(|c| !(c.is_whitespace() || is_invisible(c)));
+        if name.contains(char::is_alphanumeric) {
+            name.retain(|c| !c.is_ascii() || c.is_ascii_alphanumeric());
+        }
+        name
+    };
+    normalize(name) == normalize(declared)
+}
+
+/// Returns the name of a column. It has `\xNN` for each byte outside ASCII, unless it is valid UTF-8.
+fn decode_name(field: Field) -> String {
+    match field.is_blank() {
+        true => String::new(),
+        false => field.decode_identifier().into(),
+    }
 }
 
 pub fn is_header(fields: &[Field]) -> bool {
@@ -97,18 +119,22 @@ impl Header {
             }
             None
         };
-        let (delimiter, reader) = DELIMITERS.into_iter().find_map(find_record).ok_or_else(
-            || {
-                let columns = AMOUNT_COLUMNS.join(",");
-                let cause = format!(
-                    "expected a header with the columns {LOAN_COLUMN},{BORROWER_COLUMN},{columns}"
-                );
-                RowError::new(1, cause)
-            },
-        )?;
+        let (delimiter, reader) =
+            DELIMITERS
+                .into_iter()
+                .find_map(find_record)
+                .ok_or_else(|| {
+                    let cause = format_safe!(
+                        "expected a header with the columns {},{},{}",
+                        LOAN_COLUMN,
+                        BORROWER_COLUMN,
+                        SafeText::join(AMOUNT_COLUMNS, ",")
+                    );
+                    RowError::new(1, cause)
+                })?;
         let header =
             Self::parse(&reader.fields, delimiter, config).map_err(|(column, cause)| {
-                RowError::for_column(chunk.get_row(reader.start), &column, cause)
+                RowError::for_column(chunk.get_row(reader.start), column, cause)
             })?;
         let mut title_reader = RecordReader::new(&chunk.text[..reader.start], delimiter);
         let mut as_of_lines = Vec::new();
@@ -138,9 +164,15 @@ impl Header {
             };
             return Err(RowError::new(row, cause));
         }
-        let get_name = |&index: &usize| shorten_text(&reader.fields[index].decode_text());
+        let undeclared = header
+            .undeclared_indexes
+            .iter()
+            .map(|&index| reader.fields[index]);
+        let quote_name =
+            |field: Field| SafeText::from_column_name(&decode_name(field), field.bytes);
         Ok(Preamble {
-            undeclared_names: header.undeclared_indexes.iter().map(get_name).collect(),
+            undeclared_names: undeclared.clone().map(decode_name).collect(),
+            quoted_names: undeclared.map(quote_name).collect(),
             header,
             as_of_lines,
             row: chunk.get_row(reader.start),
@@ -149,42 +181,52 @@ impl Header {
         })
     }
 
-    /// Returns the header, or a column and what is wrong with it. The error quotes no cell, since a
-    /// file with unknown line endings is one record.
+    /// Returns the header, or a column and what is wrong with it.
     pub fn parse(
         fields: &[Field],
         delimiter: u8,
         config: &CsvConfig,
-    ) -> Result<Self, (String, &'static str)> {
+    ) -> Result<Self, (SafeText, &'static str)> {
         let names = Vec::from_iter(
             fields
                 .iter()
                 .map(|field| normalize_name(&field.decode_text())),
         );
-        let find_column = |column: &str| {
-            let mut indexes =
-                (0..names.len()).filter(|&index| names[index] == normalize_name(column));
+        let spellings = Vec::from_iter(fields.iter().copied().map(decode_name));
+        let find_index = |column: SafeText, is_match: &dyn Fn(usize) -> bool| {
+            let mut indexes = (0..names.len()).filter(|&index| is_match(index));
             match (indexes.next(), indexes.next()) {
                 (Some(index), None) => Ok(index),
-                (None, _) => Err((column.to_owned(), "the header lacks this column")),
-                _ => Err((column.to_owned(), "the header has this column twice")),
+                (None, _) => Err((column, "the header lacks this column")),
+                _ => Err((column, "the header has this column twice")),
             }
         };
-        let find_optional_column = |column: &str| {
+        let find_column = |column: &'static str| {
+            find_index(column.into(), &|index| {
+                names[index] == normalize_name(column)
+            })
+        };
+        let find_optional_column = |column: &'static str| {
             let is_present = names.contains(&normalize_name(column));
             is_present.then(|| find_column(column)).transpose()
         };
         let is_ignored = |name: &str| {
-            (config.ignored_columns.iter()).any(|column| normalize_name(column) == name)
+            (config.ignored_columns.iter()).any(|column| is_declared_name(name, column))
         };
-        let has_as_of_column =
-            config.requires_totals() && !is_ignored(&normalize_name(AS_OF_COLUMN));
+        let has_as_of_column = config.requires_totals() && !is_ignored(AS_OF_COLUMN);
         let [balance, variable_rate_balance, payment] = AMOUNT_COLUMNS.map(find_column);
         let unnamed = fields.iter().rev().take_while(|field| field.is_blank());
-        let co_borrower_indexes = config
-            .co_borrower_columns
-            .iter()
-            .map(|column| find_column(column));
+        let co_borrower_indexes =
+            config
+                .co_borrower_columns
+                .iter()
+                .enumerate()
+                .map(|(setting_index, column)| {
+                    find_index(
+                        SafeText::from_co_borrower_column(config, setting_index),
+                        &|index| is_declared_name(&spellings[index], column),
+                    )
+                });
         let mut header = Self {
             delimiter,
             loan_index: find_optional_column(LOAN_COLUMN)?,
@@ -206,7 +248,7 @@ impl Header {
                 || header.as_of_index == Some(index)
         };
         header.undeclared_indexes = (0..names.len())
-            .filter(|&index| !has_role(index) && !is_ignored(&names[index]))
+            .filter(|&index| !has_role(index) && !is_ignored(&spellings[index]))
             .collect();
         header.unnamed_indexes = (header.undeclared_indexes.iter().copied())
             .filter(|&index| fields[index].is_blank())
@@ -252,11 +294,17 @@ impl Header {
     }
 
     /// Checks that no field of a record can be in another's column.
-    pub fn check_field_count(&self, fields: &[Field], requires_totals: bool) -> Result<(), String> {
+    pub fn check_field_count(
+        &self,
+        fields: &[Field],
+        requires_totals: bool,
+    ) -> Result<(), SafeText> {
         let (count, expected) = (fields.len(), self.field_count);
         let Some(unnamed) = fields.get(self.named_count..) else {
-            return Err(format!(
-                "the row has {count} fields, but the header has {expected}; the file may be truncated, or footer_prefixes lacks this line"
+            return Err(format_safe!(
+                "the row has {} fields, but the header has {}; the file may be truncated, or footer_prefixes lacks this line",
+                count,
+                expected
             ));
         };
         // An extra empty field is a trailing delimiter only if the last column is never empty.
@@ -280,8 +328,10 @@ impl Header {
             );
         }
         if is_shifted {
-            return Err(format!(
-                "the row has {count} fields, but the header has {expected}; an amount may contain the delimiter, or the file has text in Shift_JIS, GBK or Big5, which needs encoding = \"shift_jis\", \"gbk\" or \"big5\" in [agent.positions]"
+            return Err(format_safe!(
+                "the row has {} fields, but the header has {}; an amount may contain the delimiter, or the file has text in Shift_JIS, GBK or Big5, which needs encoding = \"shift_jis\", \"gbk\" or \"big5\" in [agent.positions]",
+                count,
+                expected
             ));
         }
         Ok(())

@@ -1,8 +1,10 @@
 //! Describes a book without its rows, and compares it with its predecessor.
 
 use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::keys::RootSecret;
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
+use zeroize::Zeroizing;
 
 use crate::AMOUNT_COLUMNS;
 
@@ -38,7 +40,8 @@ impl IdSketch {
         }))
     }
 
-    /// Returns one byte of each hash, which is too little to recover an ID. An empty bucket is 0.
+    /// Returns one byte of each hash. An empty bucket is 0. It tests a guess of an ID, so it is stored only
+    /// under a [`SketchKey`].
     pub fn to_bytes(&self) -> Vec<u8> {
         (self.0.map(|hash| {
             if hash == u32::MAX {
@@ -48,6 +51,38 @@ impl IdSketch {
             }
         }))
         .into()
+    }
+}
+
+/// Hides a sketch from whoever lacks the bank's root secret. Two sketches under one key stay comparable.
+#[derive(Clone)]
+pub struct SketchKey(Zeroizing<[u8; 32]>);
+
+impl SketchKey {
+    pub fn new(secret: &RootSecret) -> Self {
+        Self(secret.derive_bytes("bulwark v1 book sketch", &[]))
+    }
+
+    fn hash_bytes(&self, bytes: &[u8]) -> u64 {
+        let hash = blake3::keyed_hash(&self.0, bytes);
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
+    fn get_id(&self) -> u32 {
+        self.hash_bytes(&[]) as u32
+    }
+
+    /// Permutes the buckets, since an empty one shows who is no borrower, and hashes each other's byte.
+    fn hide_sketch(&self, sketch: &[u8]) -> Vec<u8> {
+        let mut buckets = Vec::from_iter((0_u16..).zip(sketch.iter().copied()));
+        buckets.sort_by_cached_key(|(index, _)| self.hash_bytes(&index.to_le_bytes()));
+        Vec::from_iter(buckets.into_iter().map(|(index, byte)| {
+            let [low, high] = index.to_le_bytes();
+            match byte {
+                0 => 0,
+                _ => 1 + (self.hash_bytes(&[low, high, byte]) % 255) as u8,
+            }
+        }))
     }
 }
 
@@ -73,6 +108,9 @@ pub struct Contents {
     #[serde(serialize_with = "serialize_rounded_sums")]
     pub sums: [u64; VALUE_COUNT],
     pub id_sketch: Vec<u8>,
+    /// Of the key of `id_sketch`. Absent before [`BookProfile::with_key`], and in format version 2.
+    #[serde(default)]
+    pub sketch_key_id: Option<u32>,
 }
 
 /// Stores three significant digits, since the sum of a column with one nonzero row is a borrower's amount.
@@ -98,6 +136,15 @@ impl Contents {
 }
 
 impl BookProfile {
+    /// Puts the sketch under `key`, unless it has one. Without a `key`, it is removed.
+    pub fn with_key(mut self, key: Option<&SketchKey>) -> Self {
+        if let Some(contents) = (self.contents.as_mut()).filter(|own| own.sketch_key_id.is_none()) {
+            contents.id_sketch = key.map_or(Vec::new(), |key| key.hide_sketch(&contents.id_sketch));
+            contents.sketch_key_id = key.map(SketchKey::get_id);
+        }
+        self
+    }
+
     /// Returns what names the book in a confirmation: its row count and the start of its digest.
     pub fn format_fingerprint(&self) -> String {
         format!("{}-{}", self.row_count, hex::encode(&self.digest[..3]))
@@ -140,11 +187,15 @@ impl BookProfile {
                 };
                 changes.push(format!("the sum of {column} is {bound} of the previous"));
             }
-            changes.extend(compare_figures(
-                "the number of remaining IDs",
-                old.borrower_count as f64,
-                new.estimate_common_count(old),
-            ));
+            if old.sketch_key_id == new.sketch_key_id {
+                changes.extend(compare_figures(
+                    "the number of remaining IDs",
+                    old.borrower_count as f64,
+                    new.estimate_common_count(old),
+                ));
+            } else if previous.digest != self.digest {
+                changes.push("the previous IDs were stored under another root secret".into());
+            }
             let [old_share, new_share] = [old, new]
                 .map(|book| 1.0 - book.unusable_count as f64 / book.borrower_count.max(1) as f64);
             changes.extend(compare_figures(

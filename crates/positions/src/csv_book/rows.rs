@@ -14,6 +14,7 @@ use super::{
     id_cell::is_totals_label,
     records::{Field, RecordReader},
     row_count::{is_control_label, parse_row_count, parse_trailer_row},
+    safe_text::{Loggable, SafeText, format_safe},
     summary::{Control, Summary},
 };
 use crate::{
@@ -152,7 +153,7 @@ impl RowParser<'_> {
                 true => "; a row of totals needs a field for each column, empty if it has no sum",
                 false => "",
             };
-            return Err(RowError::new(get_row(), cause + hint));
+            return Err(RowError::new(get_row(), format_safe!("{}{}", cause, hint)));
         }
         let id = fields[header.borrower_index].decode_text();
         let loan_id =
@@ -250,38 +251,30 @@ impl RowParser<'_> {
             RowSink::Writer(writer) => writer,
             RowSink::Visitor(visit_record) => return visit_record(record),
         };
-        let describe_holder = |holder_index, cause: &dyn std::fmt::Display| {
-            let co_borrower_columns = (self.header.co_borrower_indexes.iter())
-                .zip(&self.config.co_borrower_columns)
-                .filter_map(|(&index, column)| {
-                    (!record.fields[index].is_blank()).then_some(&**column)
-                });
-            let mut columns = [BORROWER_COLUMN].into_iter().chain(co_borrower_columns);
-            RowError::for_column(
-                (record.get_row)(),
-                columns.nth(holder_index).unwrap_or_default(),
-                cause,
-            )
+        let describe_holder = |holder_index, cause: SafeText| {
+            let co_borrower_columns = (self.header.co_borrower_indexes.iter().enumerate())
+                .filter(|&(_, &index)| !record.fields[index].is_blank())
+                .map(|(index, _)| SafeText::from_co_borrower_column(self.config, index));
+            let mut columns = [BORROWER_COLUMN.into()]
+                .into_iter()
+                .chain(co_borrower_columns);
+            let column = columns.nth(holder_index).expect("each holder has a column");
+            RowError::for_column((record.get_row)(), column, cause)
         };
         let schemes = &self.rules.id_schemes;
-        (writer.add_row_with_assumptions(&record.row, assumptions)).map_err(|error| {
-            let BookError::Loan {
-                fault: fault @ LoanFault::UnreadableHolder { holder_index, .. },
-                ..
-            } = error
-            else {
-                return RowError::new((record.get_row)(), error);
-            };
-            // With exchanged columns, the loan's cell has the borrower's ID, which no message may quote.
-            match schemes.is_declared() && schemes.parse_request(record.row.loan_id).is_ok() {
-                true => describe_holder(holder_index, &fault),
-                false => describe_holder(holder_index, &error),
-            }
-        })?;
+        (writer.add_row_with_assumptions(&record.row, assumptions)).map_err(
+            |error| match error {
+                BookError::Loan {
+                    fault: LoanFault::UnreadableHolder { holder_index, .. },
+                    ..
+                } => describe_holder(holder_index, error.into()),
+                _ => RowError::new((record.get_row)(), SafeText::from(error)),
+            },
+        )?;
         for (holder_index, id) in record.row.holders.iter().enumerate() {
             if schemes.is_free_form() && is_id_list(id) {
                 let cause = "the cell may have several IDs; write a row for each borrower, use co_borrower_columns, or declare borrower_id_schemes";
-                return Err(describe_holder(holder_index, &cause));
+                return Err(describe_holder(holder_index, cause.into()));
             }
             if let Ok(canonical) = canonicalize_spelling(id) {
                 self.summary.id_sketch.add_id(&canonical);
@@ -354,8 +347,12 @@ impl RowParser<'_> {
         let (mut row_cents, mut assumptions) = ([0; VALUE_COUNT], 0);
         let mut has_decimals = false;
         for (index, amount) in amounts.into_iter().enumerate() {
-            let describe_cell = |cause: &dyn std::fmt::Display| {
-                RowError::for_column(get_row(), AMOUNT_COLUMNS[index], cause)
+            let describe_cell = |cause: &dyn Loggable| {
+                RowError::for_column(
+                    get_row(),
+                    AMOUNT_COLUMNS[index],
+                    SafeText::from_parts("{}", &[cause]),
+                )
             };
             let amount = match amount {
                 Ok(amount) => amount,

@@ -6,8 +6,13 @@ use bulwark_types::{borrower_id::IdSchemes, time::Timestamp};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    ReadError, as_of::AsOfError, chunks::RowError, header::Header, profile::IdSketch,
+    ReadError,
+    as_of::AsOfError,
+    chunks::RowError,
+    header::Header,
+    profile::IdSketch,
     row_count::RowCount,
+    safe_text::{SafeText, format_safe},
 };
 use crate::{
     AMOUNT_COLUMNS, BORROWER_COLUMN, Book, BookError,
@@ -137,7 +142,7 @@ impl Summary {
         self.controls.sort_by_key(|control| control.0);
         Ok(Self {
             row_count: self.row_count + other.row_count,
-            as_of: self.as_of,
+            as_of: select_first(self.as_of, other.as_of),
             has_unnamed_values: self.has_unnamed_values || other.has_unnamed_values,
             id_sketch: self.id_sketch.merge(&other.id_sketch),
             controls: self.controls,
@@ -243,9 +248,9 @@ impl Summary {
             .map_err(|cause| self.add_bad_amount(cause))
     }
 
-    pub fn add_bad_amount(&self, cause: String) -> ReadError {
+    pub fn add_bad_amount(&self, cause: SafeText) -> ReadError {
         match self.find_bad_amount() {
-            Some(amount) => ReadError::Invalid(format!("{cause}; see also {amount}")),
+            Some(amount) => ReadError::Invalid(format_safe!("{}; see also {}", cause, *amount)),
             None => ReadError::Invalid(cause),
         }
     }
@@ -254,7 +259,7 @@ impl Summary {
     pub fn check_controls(&self, config: &CsvConfig, book: &Book) -> Result<(), ReadError> {
         for (row, control) in &self.controls {
             (self.check_control(*row, control, book))
-                .map_err(|error| self.add_bad_amount(error.to_string()))?;
+                .map_err(|error| self.add_bad_amount(format_safe!("{}", error)))?;
         }
         // A row count does not cover the last row's end, and totals do not cover its ID.
         let is_end_proven = match self.ends_in_data {
@@ -317,7 +322,7 @@ impl Summary {
             } => (is_labelled, amounts),
             Control::RowCount(count) if self.matches_row_count(row, count) => return Ok(()),
             Control::RowCount(_) => {
-                let cause = format!(
+                let cause = format_safe!(
                     "the row count is not {}; the file is truncated, or footer_prefixes lacks this line",
                     self.row_count
                 );
@@ -329,7 +334,10 @@ impl Summary {
             let error = total
                 .err()
                 .filter(|&error| error != AmountError::Empty || !has_total)?;
-            Some((column, format!("the control total is unreadable: {error}")))
+            Some((
+                column,
+                format_safe!("the control total is unreadable: {}", error),
+            ))
         });
         let mismatch = match book.check_totals(amounts.map(|total| total.ok().map(i128::from))) {
             Ok(()) => None,
@@ -337,7 +345,7 @@ impl Summary {
                 let cause = "the control total is not the sum of the rows; the file is truncated or damaged";
                 Some((column, cause.into()))
             }
-            Err(error) => return Err(RowError::new(row, error)),
+            Err(error) => return Err(RowError::new(row, SafeText::from(error))),
         };
         match unreadable.or(mismatch) {
             None => Ok(()),
@@ -354,7 +362,7 @@ impl Summary {
         &self,
         has_exact_ids: bool,
         allow_credit_balances: bool,
-    ) -> Result<(), String> {
+    ) -> Result<(), SafeText> {
         let decimal_row_count = self.count_decimal_rows();
         let (credit_counts, debit_counts) = (self.credit_row_counts, self.debit_row_counts);
         let reversed_index = match (credit_counts[0], debit_counts[0]) {
@@ -363,13 +371,17 @@ impl Summary {
                 .find(|&index| is_evidence(credit_counts[index], debit_counts[index])),
         };
         Err(if is_evidence(decimal_row_count, self.row_count / 10) {
-            format!(
-                "{decimal_row_count} of {} rows have amounts with decimals, so the unit may not be cents",
+            format_safe!(
+                "{} of {} rows have amounts with decimals, so the unit may not be cents",
+                decimal_row_count,
                 self.row_count
             )
         } else if let Some(index) = reversed_index {
             let column = AMOUNT_COLUMNS[index];
-            format!("most balances are negative in {column}; write debt as a positive amount")
+            format_safe!(
+                "most balances are negative in {}; write debt as a positive amount",
+                column
+            )
         } else if self.has_rounded_ids() && !has_exact_ids {
             "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or if they do end in zeros, declare borrower_id_schemes and set allow_trailing_zero_ids = true in [agent.positions]".into()
         } else {

@@ -6,18 +6,19 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_types::{book::BookVersion, time::Timestamp};
+use bulwark_types::{book::BookVersion, keys::RootSecret, time::Timestamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::version::{FileVersion, check_not_mounted, get_directory};
 use crate::{
     CsvBook, CsvError, check_age,
     config::CsvConfig,
-    csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT},
+    csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT, SketchKey},
 };
 
-/// Of every file that describes a book. Version 1 of the baseline lacks `contents`.
-const FORMAT_VERSION: u32 = 2;
+/// Of every file that describes a book. Version 1 of the baseline lacks `contents`, and version 2 has
+/// a sketch without a key.
+const FORMAT_VERSION: u32 = 3;
 const MAX_REPLACED_BOOK_COUNT: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
@@ -51,7 +52,8 @@ pub struct Baseline {
     pub is_rollback: bool,
 }
 
-/// The digests of the books that the agent has accepted.
+/// The digests of the books that the agent has accepted. Each is that of a [`BookVersion`], which covers only
+/// the loans. Format version 2 had that of the [`BookProfile`], and those entries stay.
 #[derive(Serialize, Deserialize)]
 struct BookHistory {
     digest: [u8; 16],
@@ -90,6 +92,7 @@ pub struct BookGuard {
     pub(super) confirmation_path: PathBuf,
     /// Has the staged book during a switch, where no export replaces it.
     pub(super) switching_path: PathBuf,
+    sketch_key: Option<SketchKey>,
 }
 
 impl BookGuard {
@@ -102,7 +105,32 @@ impl BookGuard {
             history_path: data_directory.join("newest-book.json"),
             baseline_path: data_directory.join("book-baseline.json"),
             report_path: data_directory.join("staged-book.json"),
+            sketch_key: None,
         }
+    }
+
+    /// Lets the guard store a book's borrowers, and compare a file's with those.
+    #[must_use]
+    pub fn with_secret(self, secret: &RootSecret) -> Self {
+        let sketch_key = Some(SketchKey::new(secret));
+        Self { sketch_key, ..self }
+    }
+
+    /// Returns the profile of `book` as it is stored and compared.
+    pub(super) fn build_profile(&self, book: &CsvBook) -> BookProfile {
+        book.profile.clone().with_key(self.sketch_key.as_ref())
+    }
+
+    /// Replaces the sketch of format version 2, which would otherwise stay until a book is accepted.
+    pub(super) fn migrate_baseline(&self) -> Result<(), CsvError> {
+        let Ok(mut baseline) = read_json_file::<Baseline>(&self.baseline_path) else {
+            return Ok(());
+        };
+        if (baseline.profile.contents.as_ref()).is_none_or(|own| own.sketch_key_id.is_some()) {
+            return Ok(());
+        }
+        baseline.profile = baseline.profile.with_key(self.sketch_key.as_ref());
+        write_json_file(&self.baseline_path, &baseline)
     }
 
     /// Checks that the agent would use `book` if the file at `path` were renamed over its own.
@@ -137,7 +165,7 @@ impl BookGuard {
         let (profile, book_version, as_of) = report.result.map_err(anyhow::Error::msg)?;
         check_version(book_version)?;
         self.check_as_of(&path, as_of)?;
-        self.check_changes(&path, version, &profile)?;
+        self.check_changes(&path, version, &profile, book_version)?;
         // The `as_of` of a file that the agent is loading or has refused is unknown, and may be later.
         let accepted_file = read_json_file::<Baseline>(&self.baseline_path)
             .ok()
@@ -180,8 +208,10 @@ impl BookGuard {
         version: FileVersion,
         book: &CsvBook,
     ) -> Result<(), CsvError> {
-        let history =
-            BookHistory::new(book.profile.digest, read_json_file(&self.history_path).ok());
+        let history = BookHistory::new(
+            book.get_version().digest,
+            read_json_file(&self.history_path).ok(),
+        );
         write_json_file(&self.history_path, &history)?;
         let previous = read_json_file::<Baseline>(&self.baseline_path).ok();
         let baseline = Baseline {
@@ -195,7 +225,7 @@ impl BookGuard {
                         .is_some_and(|former| former.as_of > book.get_as_of()),
                 }
             }),
-            profile: book.profile.clone(),
+            profile: self.build_profile(book),
             version: Some(version),
             book_version: Some(book.get_version()),
         };
@@ -210,7 +240,7 @@ impl BookGuard {
         book: &CsvBook,
     ) -> Result<(), CsvError> {
         self.check_age(path, version, book)?;
-        self.check_changes(path, version, &book.profile)?;
+        self.check_changes(path, version, &self.build_profile(book), book.get_version())?;
         let original_as_of = self.find_original_as_of(version, book)?;
         *book.original_as_of.write() = original_as_of;
         Ok(())
@@ -257,8 +287,9 @@ impl BookGuard {
         path: &Path,
         version: FileVersion,
         profile: &BookProfile,
+        book_version: BookVersion,
     ) -> Result<(), CsvError> {
-        let changes = self.list_changes(version, profile);
+        let changes = self.list_changes(version, profile, book_version);
         if changes.is_empty() || self.is_confirmed(version, profile)? {
             return Ok(());
         }
@@ -271,11 +302,19 @@ impl BookGuard {
     }
 
     /// Returns each reason for which a book needs confirmation.
-    fn list_changes(&self, version: FileVersion, profile: &BookProfile) -> Vec<String> {
-        let baseline = read_json_file::<BookProfile>(&self.baseline_path);
+    fn list_changes(
+        &self,
+        version: FileVersion,
+        profile: &BookProfile,
+        book_version: BookVersion,
+    ) -> Vec<String> {
+        let baseline = read_json_file::<Baseline>(&self.baseline_path);
         let mut changes = Vec::new();
-        if let Ok(baseline) = &baseline {
-            changes = profile.list_changes(baseline);
+        if let Ok(Baseline {
+            profile: baseline, ..
+        }) = &baseline
+        {
+            changes = profile.list_changes(&baseline.clone().with_key(self.sketch_key.as_ref()));
             // A file that predates the baseline is the book that it describes.
             if baseline.lacks_contents()
                 && FileVersion::find(&self.baseline_path)
@@ -287,10 +326,16 @@ impl BookGuard {
         // A repeated export of stale data gets a new time. A small book can also return to former rows
         // by an ordinary edit.
         let history = read_json_file::<BookHistory>(&self.history_path);
+        let digests = [profile.digest, book_version.digest];
+        let is_current = (baseline.as_ref()).is_ok_and(|baseline| {
+            baseline.profile.digest == profile.digest
+                || (baseline.book_version).is_some_and(|book| book.digest == book_version.digest)
+        });
         if profile.row_count >= MIN_COMPARED_ROW_COUNT
-            && !(baseline.as_ref()).is_ok_and(|baseline| baseline.digest == profile.digest)
-            && (history.as_ref())
-                .is_ok_and(|books| books.replaced_digests.contains(&profile.digest))
+            && !is_current
+            && (history.as_ref()).is_ok_and(|books| {
+                (books.replaced_digests.iter()).any(|digest| digests.contains(digest))
+            })
         {
             changes.push("it has the rows of an earlier book that has been replaced".into());
         }

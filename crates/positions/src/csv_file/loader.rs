@@ -47,6 +47,9 @@ impl Loader {
     pub fn new(guard: BookGuard, topology: watch::Receiver<Arc<Topology>>) -> Self {
         // The report of an earlier process describes a book that is no longer in memory.
         fs::remove_file(&guard.report_path).ok();
+        if let Err(error) = guard.migrate_baseline() {
+            tracing::warn!(%error, "cannot migrate the baseline");
+        }
         Self {
             watch: WriteWatch::new(&guard.config.path),
             source: Arc::new(Source::new(guard, topology)),
@@ -65,9 +68,9 @@ impl Loader {
         let was_requested = self.start_requested_activation();
         let result = (self.find_activated_book()).map_or_else(|| self.load_book(), Ok);
         let active = result.as_ref().ok().map(|book| book.get_version());
-        let replaced = (self.current.as_ref())
-            .filter(|loaded| active.is_none() && !loaded.is_accepted)
-            .and_then(|loaded| self.find_replaced_version(loaded.version))
+        // Any other file than the last accepted one replaces that book, whatever keeps it from being used.
+        let replaced = (self.last_file.filter(|_| active.is_none()))
+            .and_then(|file| self.find_replaced_version(file))
             .or(active.and(self.predecessor));
         let loaded_book = (self.current.as_ref()).and_then(|loaded| loaded.result.as_ref().ok());
         if let Some(book) = result.as_ref().ok().or(loaded_book) {
@@ -198,7 +201,7 @@ impl Loader {
             });
             if book.profile.has_control
                 && !(is_finished || has_new_trailer)
-                && may_be_partly_overwritten(guard, loaded.version, &book.profile)
+                && may_be_partly_overwritten(guard, loaded.version, &book)
             {
                 let cause = "the file was written in place and has the previous book's length, so its end may still be that book's; write a book under another name and rename it, or touch this one when it is complete";
                 return Err(CsvError::new(path, cause));
@@ -222,13 +225,12 @@ impl Loader {
 
 /// Returns whether a file can have the start of a new book and the end of the last accepted one.
 /// Matching controls do not rule that out: they can be the former book's, and cover no ID.
-fn may_be_partly_overwritten(
-    guard: &BookGuard,
-    version: FileVersion,
-    profile: &BookProfile,
-) -> bool {
+fn may_be_partly_overwritten(guard: &BookGuard, version: FileVersion, book: &CsvBook) -> bool {
     read_json_file::<Baseline>(&guard.baseline_path).is_ok_and(|baseline| {
-        baseline.profile.digest != profile.digest
+        let has_new_as_of =
+            (baseline.book_version).is_none_or(|former| former.as_of != book.get_as_of());
+        (baseline.profile.digest != book.profile.digest
+            || (book.has_leading_as_of && has_new_as_of))
             && (baseline.version).is_some_and(|former| version.may_share_end(former))
     })
 }

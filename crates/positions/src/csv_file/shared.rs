@@ -97,9 +97,13 @@ impl Source {
         let report = StagingReport {
             version,
             confirmation_version,
-            result: (result
-                .as_ref()
-                .map(|book| (book.profile.clone(), book.get_version(), book.get_as_of())))
+            result: (result.as_ref().map(|book| {
+                (
+                    self.guard.build_profile(book),
+                    book.get_version(),
+                    book.get_as_of(),
+                )
+            }))
             .map_err(ToString::to_string),
         };
         if let Err(error) = write_json_file(&self.guard.report_path, &report) {

@@ -26,6 +26,7 @@ struct Fixture {
     directory: TempDir,
     config: CsvConfig,
     topology: watch::Sender<Arc<Topology>>,
+    secret: RootSecret,
 }
 
 impl Fixture {
@@ -41,11 +42,12 @@ impl Fixture {
             },
             directory,
             topology: watch::Sender::new(Arc::new(topology)),
+            secret: RootSecret::generate(&mut ChaCha8Rng::seed_from_u64(1)),
         }
     }
 
     fn build_guard(&self) -> BookGuard {
-        BookGuard::new(self.config.clone(), self.directory.path())
+        BookGuard::new(self.config.clone(), self.directory.path()).with_secret(&self.secret)
     }
 
     fn start_loader(&self) -> Loader {
@@ -82,6 +84,7 @@ impl Fixture {
         CsvFile::open(
             self.config.clone(),
             self.directory.path(),
+            &self.secret,
             self.topology.subscribe(),
         )
     }
@@ -312,7 +315,7 @@ fn baseline_of_version_1_is_compared_and_then_replaced() {
     assert!(
         fs::read_to_string(baseline_path)
             .unwrap()
-            .starts_with(r#"{"format_version":2,"#)
+            .starts_with(r#"{"format_version":3,"#)
     );
     fixture.replace_book(&(build_rows(1000).replace("b-1", "b-2") + "Total,1000,0,0"));
     assert_refused(loader, "remaining IDs is 0%");
@@ -324,7 +327,7 @@ fn damaged_or_newer_baseline_does_not_disable_the_guard() {
     fixture.replace_book(&build_rows(1));
     for text in [
         "{",
-        r#"{"format_version":3,"row_count":1,"has_control":false}"#,
+        r#"{"format_version":4,"row_count":1,"has_control":false}"#,
     ] {
         fs::write(fixture.build_guard().baseline_path, text).unwrap();
         assert_refused(
@@ -1062,4 +1065,206 @@ fn renamed_staged_file_marks_the_last_book_as_replaced() {
     fs::rename(staged_path, path).unwrap();
     assert_eq!(get_balance(loader), Ok(2));
     assert_eq!(get_versions(loader).replaced, Some(former_version));
+}
+
+#[test]
+fn successor_that_cannot_be_opened_marks_the_last_book_as_replaced_also_after_a_restart() {
+    let fixture = Fixture::new();
+    let (loader, path) = (&mut fixture.start_with_rows(1), &fixture.config.path);
+    let expected = BookVersions {
+        replaced: get_versions(loader).active,
+        ..BookVersions::default()
+    };
+    // Not even root can open a socket.
+    let export_path = path.with_extension("new");
+    rustix::fs::mknodat(
+        CWD,
+        &export_path,
+        rustix::fs::FileType::Socket,
+        Mode::RWXU,
+        0,
+    )
+    .unwrap();
+    fs::rename(export_path, path).unwrap();
+    for loader in [loader, &mut fixture.start_loader()] {
+        assert_refused(loader, "os error");
+        assert_eq!(get_versions(loader), expected);
+    }
+    assert!(fixture.open_file().is_ok());
+}
+
+#[test]
+fn replaced_loans_need_a_confirmation_whatever_the_other_columns_have() {
+    let mut fixture = build_deployed_fixture();
+    fixture.config.ignored_columns = vec!["exported_by".into()];
+    let loader = &mut fixture.start_loader();
+    for (age_hours, count, is_accepted) in [
+        (4, 100, true),
+        (3, 100, true),
+        (2, 101, true),
+        (1, 100, false),
+    ] {
+        let as_of = Timestamp::from(SystemTime::now() - Duration::from_hours(age_hours));
+        let rows = (0..count).map(|index| format!("L{index},b-1,1,0,0,{as_of},job-{age_hours}\n"));
+        let rows = String::from_iter(rows);
+        let text = format!(
+            "loan_id,{HEADER},as_of,exported_by\n{rows}Total,,{count},0,0,,\nTRL,{count}\n"
+        );
+        replace_text(&fixture.config.path, &text);
+        match is_accepted {
+            true => assert_eq!(get_balance(loader), Ok(count)),
+            false => assert_refused(loader, "an earlier book that has been replaced"),
+        }
+    }
+}
+
+#[test]
+fn former_rows_under_the_as_of_of_an_unfinished_overwrite_are_not_used() {
+    let fixture = build_deployed_fixture();
+    let (loader, path) = (&mut fixture.start_loader(), &fixture.config.path);
+    export_book(path, 1, 2);
+    assert_eq!(get_balance(loader), Ok(1));
+    wait_for_timer_tick();
+    let mut file = fs::File::options().write(true).open(path).unwrap();
+    (file.write_all(build_deployed_header(SystemTime::now()).as_bytes())).unwrap();
+    assert_refused(loader, "written in place");
+    file.write_all(b"L1,b-1,2,0,0\nTotal,,2,0,0\nTRL,1\n")
+        .unwrap();
+    touch_file(path);
+    assert_eq!(get_balance(loader), Ok(2));
+}
+
+#[test]
+fn stored_sketches_depend_on_the_root_secret() {
+    let rows = String::from_iter((0..300).map(|index| format!("b-{index},1,0,0\n")));
+    let read_sketch = |path: &Path, pointer: &str| -> Vec<u8> {
+        let file: serde_json::Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        serde_json::from_value(file.pointer(pointer).unwrap().clone()).unwrap()
+    };
+    let [first, second] = [1, 2].map(|seed| {
+        let mut fixture = Fixture::new();
+        fixture.secret = RootSecret::generate(&mut ChaCha8Rng::seed_from_u64(seed));
+        let guard = fixture.build_guard();
+        let released_path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/released/1ae7cd0-book-baseline.json"
+        );
+        fs::copy(released_path, &guard.baseline_path).unwrap();
+        let loader = &mut fixture.start_loader();
+        let migrated = read_sketch(&guard.baseline_path, "/contents/id_sketch");
+        fs::remove_file(&guard.baseline_path).unwrap();
+        fixture.replace_book(&rows);
+        replace_file(&get_staged_path(&fixture.config.path), &rows);
+        assert_eq!(get_balance(loader), Ok(1));
+        loader.source.update_staged_book();
+        [
+            migrated,
+            read_sketch(&guard.baseline_path, "/contents/id_sketch"),
+            read_sketch(&guard.report_path, "/result/Ok/0/contents/id_sketch"),
+        ]
+    });
+    for (first, second) in first.iter().zip(&second) {
+        let used = Vec::from_iter(first.iter().zip(second).filter(|&(&byte, _)| byte != 0));
+        let shared_count = used.iter().filter(|&&(_, &other)| other != 0).count();
+        assert!(
+            shared_count < used.len().div_ceil(2),
+            "{shared_count} buckets are used under both keys"
+        );
+        assert!(used.iter().filter(|(a, b)| a == b).count() <= 2);
+    }
+}
+
+/// Damages one book in a few random ways, as editors, spreadsheets and transfers do.
+fn damage_lines(lines: &mut Vec<String>, rng: &mut impl Rng) {
+    for _ in 0..rng.random_range(1..=2) {
+        let index = rng.random_range(0..lines.len() - 1);
+        let mut cells = Vec::from_iter(lines[index].split(',').map(String::from));
+        let [first, second] = [(); 2].map(|()| rng.random_range(0..cells.len()));
+        let offset = rng.random_range(0..=lines[index].len());
+        match rng.random_range(0..10) {
+            0 => {
+                cells = vec![format!(
+                    "\"{}\"{}",
+                    lines[index],
+                    ",".repeat(cells.len() - 1)
+                )]
+            }
+            1 => cells = vec![cells.join(";") + &",".repeat(cells.len() - 1)],
+            2 => cells.swap(first, second),
+            3 => cells.rotate_left(first),
+            4 => cells[first] = cells[first].clone() + &cells[second],
+            5 => cells[first].clear(),
+            6 => {
+                cells =
+                    vec![lines[index].clone() + ["", ","][offset % 2] + &lines.remove(index + 1)]
+            }
+            7 => lines.insert(index, lines[index].clone()),
+            8 => cells = vec![lines[index][..offset].into()],
+            _ => {
+                let character = [',', '"', 'x', '\n', '\0'][rng.random_range(0..5)];
+                lines[index].insert(offset, character);
+                continue;
+            }
+        }
+        lines[index] = cells.join(",");
+    }
+}
+
+#[test]
+fn damaged_book_puts_no_id_and_no_amount_in_any_message_or_file() {
+    let build_values =
+        |index: u64| [731_946_285, 13_572_468, 9_753_186, 8_642_973].map(|value| value + index);
+    let mut refused_count = 0;
+    let mut fixture = Fixture::new();
+    for seed in 0..600 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        fixture.config.require_totals = Some(rng.random());
+        fixture.config.require_id_format = Some(false);
+        fixture.config.ignored_columns =
+            Vec::from_iter(rng.random_bool(0.7).then(|| "note".into()));
+        fixture.topology.send_modify(|topology| {
+            let settings = &mut Arc::make_mut(topology).settings;
+            settings.max_unattributed_balance_cents = rng.random_range(0..2);
+            settings.borrower_id_schemes = match rng.random() {
+                true => IdSchemes::from_templates(&["b-9{9}"]).unwrap(),
+                false => IdSchemes::default(),
+            };
+        });
+        let values = Vec::from_iter((0..rng.random_range(1..4)).map(build_values));
+        let mut lines = vec![format!("loan_id,{HEADER},note")];
+        lines.extend(
+            (values.iter().enumerate())
+                .map(|(index, [id, a, b, c])| format!("L-{index},b-{id},{a},{b},{c},")),
+        );
+        let [a, b, c] = [1, 2, 3].map(|index| values.iter().map(|row| row[index]).sum::<u64>());
+        lines.extend([
+            format!("Total,,{a},{b},{c},"),
+            format!("TRL,{}", values.len()),
+            format!("as_of,{}", Timestamp::from(SystemTime::now())),
+        ]);
+        damage_lines(&mut lines, rng);
+        for path in [&fixture.config.path, &get_staged_path(&fixture.config.path)] {
+            replace_text(path, &(lines.join("\n") + "\n"));
+        }
+        let mut loader = fixture.start_loader();
+        loader.source.update_staged_book();
+        // The log and `/readyz` have this error, or these figures.
+        let mut texts = vec![match loader.get_book() {
+            Ok(book) => format!(
+                "{:?} {:?}",
+                book.get_statistics(),
+                book.describe_contract_gaps()
+            ),
+            Err(error) => {
+                refused_count += 1;
+                error.to_string()
+            }
+        }];
+        let entries = fs::read_dir(fixture.directory.path()).unwrap();
+        texts.extend(entries.filter_map(|entry| fs::read_to_string(entry.unwrap().path()).ok()));
+        for (text, value) in itertools::iproduct!(&texts, values.iter().flatten()) {
+            assert!(!text.contains(&value.to_string()), "seed {seed}: {text}");
+        }
+    }
+    assert!((400..600).contains(&refused_count), "{refused_count}");
 }

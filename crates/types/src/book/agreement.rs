@@ -38,9 +38,13 @@ pub enum BookRefusal {
     #[error("shard {0} has not told this agent the bank's newest book")]
     NoAnswer(ShardId),
     #[error(
-        "shard {0} is new or recovered, and may have missed a newer book; start all of the bank's agents, or load a book with a current as_of"
+        "shard {0} is new, recovered or upgraded, and may have missed a newer book; start all of the bank's agents, or load a book with a current as_of"
     )]
     Unconfirmed(ShardId),
+    #[error(
+        "this agent has source = \"none\", but another agent of the bank has had a book; give this agent the bank's source, or load a book without loans at one agent first"
+    )]
+    NoSource,
 }
 
 /// Why a check can still use an earlier book than the agent's.
@@ -175,6 +179,14 @@ impl BookAgreement {
     /// Returns the claim of `version`, unless any shard's record excludes it. A book with the rows of the
     /// newest one is that book, whatever its own `as_of`.
     pub fn check_book(&self, version: BookVersion) -> Result<BookClaim, BookRefusal> {
+        self.compare_with_records(version)
+            .map_err(|refusal| match refusal {
+                BookRefusal::Superseded { .. } if !version.has_source() => BookRefusal::NoSource,
+                refusal => refusal,
+            })
+    }
+
+    fn compare_with_records(&self, version: BookVersion) -> Result<BookClaim, BookRefusal> {
         let (as_of, mut claim) = (version.as_of, self.build_claim(version, version.as_of));
         if version.is_postdated
             || claim.is_in_future(self.ledger_time)
@@ -265,6 +277,11 @@ impl BookAgreement {
                 .own_books
                 .active
                 .is_none_or(|book| self.check_book(book).is_err())
+    }
+
+    /// Returns the last answer of each shard.
+    pub fn list_statuses(&self) -> impl Iterator<Item = (ShardId, &BookStatus)> {
+        (self.shards.iter()).map(|(&shard, state)| (shard, &state.status))
     }
 
     /// Forgets `shard`, which has been removed.

@@ -1,8 +1,8 @@
 //! A shard's record of one bank's newest book.
 //!
 //! Invariant: a *confirmed* record is at least as new as every book that an agent has found exclusive.
-//! A shard that is added or recovered can have missed such a book, so it admits no claim until one of
-//! these confirms its record:
+//! A shard that is added, recovered or adopted can have missed such a book, so it admits no claim until
+//! one of these confirms its record:
 //!
 //! - an agent relays another shard's confirmed record;
 //! - every agent of the bank has reported its own book;

@@ -4,8 +4,18 @@
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
 /// A spreadsheet displays and exports a number of this many digits in scientific notation.
 const MIN_SCIENTIFIC_DIGIT_COUNT: usize = 12;
-/// The digits that `1.23E+17` and `1.23457E+17` keep. A later export can write such a cell as an integer again.
-const MANTISSA_DIGIT_COUNTS: [usize; 2] = [3, 6];
+/// The digits that `1.23457E+17` keeps. A later export can write such a cell as an integer again.
+const MANTISSA_DIGIT_COUNT: usize = 6;
+/// The digits that `1.23E+17` keeps.
+const SHORT_MANTISSA_DIGIT_COUNT: usize = 3;
+
+/// Returns whether `key_text` is a number that `1.23E+11` or the like can have become.
+pub fn is_short_mantissa(key_text: &str) -> bool {
+    let digits = key_text.trim_start_matches('0');
+    digits.len() >= MIN_SCIENTIFIC_DIGIT_COUNT
+        && digits.trim_end_matches('0').len() <= SHORT_MANTISSA_DIGIT_COUNT
+        && digits.bytes().all(|byte| byte.is_ascii_digit())
+}
 
 /// Returns whether a number ends in the zeros of a spreadsheet's rounding, or `None` if `canonical`
 /// is not a number that a spreadsheet would round.
@@ -32,10 +42,8 @@ pub(super) fn list_rounded_numbers(digits: &str) -> Vec<String> {
     };
     let mut numbers = Vec::new();
     if digits.len() >= MIN_SCIENTIFIC_DIGIT_COUNT {
-        numbers.extend(
-            MANTISSA_DIGIT_COUNTS
-                .map(|count| round_number(count, digits.as_bytes()[count] >= b'5')),
-        );
+        let is_rounded_up = digits.as_bytes()[MANTISSA_DIGIT_COUNT] >= b'5';
+        numbers.push(round_number(MANTISSA_DIGIT_COUNT, is_rounded_up));
     }
     if let Some(is_rounded) = is_rounded_number(digits) {
         let float: f64 = digits.parse().expect("digits are a valid f64");

@@ -105,6 +105,11 @@ impl Shard {
 
     /// Starts a shard of 10 banks and 2 groups, which knows the default policy.
     pub async fn create() -> Self {
+        Self::create_with_record(|_| {}).await
+    }
+
+    /// Like [`Self::create`], with `change` applied to the first record.
+    pub async fn create_with_record(change: impl FnOnce(&mut ClusterRecord)) -> Self {
         let mut policies = PolicySet::default();
         let policy = Policy::new(PolicyFile::default()).expect("a valid policy");
         policies.insert(policy).expect("an empty set");
@@ -114,8 +119,10 @@ impl Shard {
             topology: topology.into(),
             policies: policies.into(),
         };
+        let mut record = ClusterRecord::clone(&build_first_record(&view.topology));
+        change(&mut record);
         let shard = Self {
-            records: RecordStore::new(build_first_record(&view.topology)),
+            records: RecordStore::new(bulwark_types::testing::sign_record(record)),
             view: Arc::new(view.into()),
             write_lock: Arc::default(),
             store_stalls: Default::default(),
