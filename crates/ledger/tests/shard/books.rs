@@ -88,7 +88,7 @@ async fn adopted_shard_admits_no_book_until_every_agent_has_reported_its_own() {
             let response =
                 shard.send_request(agent, LedgerRequest::Bank(Default::default(), request));
             let response = expect_variant!(response.await, LedgerResponse::Bank);
-            let status = expect_variant!(response, BankResponse::Book);
+            let status = expect_variant!(response, BankResponse::BookStatus);
             assert_eq!(
                 (status.newest, status.is_confirmed),
                 (report.newest, expected)
