@@ -13,6 +13,6 @@
 | Pad only one digit | Rejected: that is the length of an ID without its check digit. |
 | Never add a digit | Chosen. Books and requests now have one rule, and `Origin` is gone. `#{m,n}` already declares that zeros do not count. |
 
-**Cost.** A book that has lost leading zeros was read, and is now refused until its export pads them or the consortium declares `#{m,n}`. Six tests that relied on the padding now use padded cells or such a template.
+**Cost.** A book that has lost leading zeros was read, and is now refused until its export pads them or the consortium declares `#{m,n}`. Seven tests that relied on the padding now use padded cells or such a template.
 
 **Test.** `short_form_of_an_id_is_not_padded_into_another_id`. I did not run it on the former code, whose tests asserted the opposite for `1002`.

@@ -349,7 +349,7 @@ async fn declared_id_format_applies_to_requests_and_books() {
     let format = json!({"pattern": "[0-9]+", "width": 12, "check_digit": "luhn"});
     options.settings.borrower_id_format = serde_json::from_value(format).unwrap();
     let fixture = Fixture::start(options).await;
-    fixture.replace_rows(&format!("79927398713,{DEBT}"));
+    fixture.replace_rows(&format!("079927398713,{DEBT}"));
     for (requested, expected) in [
         ("0799-2739-8713", Declined),
         ("79927398813", Refused(422)),

@@ -72,7 +72,8 @@ impl SketchKey {
         self.hash_bytes(&[]) as u32
     }
 
-    /// Permutes the buckets, since an empty one shows who is no borrower, and hashes each other's byte.
+    /// Permutes the buckets, since an empty one shows who is no borrower, and rotates each other's byte.
+    /// Both are bijections, so no comparison depends on the key.
     fn hide_sketch(&self, sketch: &[u8]) -> Vec<u8> {
         let mut buckets = Vec::from_iter((0_u16..).zip(sketch.iter().copied()));
         buckets.sort_by_cached_key(|(index, _)| self.hash_bytes(&index.to_le_bytes()));
@@ -80,7 +81,7 @@ impl SketchKey {
             let [low, high] = index.to_le_bytes();
             match byte {
                 0 => 0,
-                _ => 1 + (self.hash_bytes(&[low, high, byte]) % 255) as u8,
+                _ => 1 + ((self.hash_bytes(&[low, high, 0]) % 255 + u64::from(byte)) % 255) as u8,
             }
         }))
     }
