@@ -24,10 +24,12 @@ impl Ledger {
                 let state = &self.shared.core.lock().state;
                 (
                     state.get_history_sequences(bank, base),
-                    (state.get_first_awaited_sequence(bank)).filter(|_| base == 0),
+                    state.get_first_awaited_sequence(bank, base),
                 )
             };
-            if *self.get_record().get_role(bank) != MemberRole::Inactive
+            // A removed bank's callbacks are discarded with the shard's own entries, and its imports go afterwards.
+            if base > 0
+                || *self.get_record().get_role(bank) != MemberRole::Inactive
                 || (self.get_view)().topology.banks.contains_key(&bank)
             {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
@@ -148,10 +150,10 @@ impl Ledger {
 
     /// Returns the number of entries from before `limit` that undelivered callbacks retain.
     async fn count_overdue_entries(&self, limit: Timestamp) -> Result<u64, RequestError> {
-        let banks = Vec::from_iter(self.shared.core.lock().state.list_banks());
+        let banks = Vec::from_iter(self.shared.core.lock().state.list_bank_histories());
         let mut entry_count = 0;
-        for bank in banks {
-            let sequences = self.shared.core.lock().state.get_bank_sequences(bank);
+        for (bank, base) in banks {
+            let sequences = (self.shared.core.lock().state).get_history_sequences(bank, base);
             let build_key = |sequence| EntryKey::Bank(bank, sequence);
             entry_count += self
                 .find_first_since(sequences.clone(), build_key, limit)

@@ -41,7 +41,7 @@ pub(crate) struct Bank {
     pub lost_entry_time: Option<Timestamp>,
     /// The unpruned resumed decisions of former epochs, which a witness can still dispute.
     pub former_decisions: Vec<ResumedDecision>,
-    /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
+    /// For each redelivery in the outbox, the bank sequence number of its job's own entry, which can be an imported one.
     pub redeliveries: BTreeMap<u64, u64>,
     /// Which of the bank's agents contribute without which.
     pub sibling_register: SiblingRegister,
@@ -75,14 +75,18 @@ impl Bank {
         }
     }
 
-    /// Cancels the callbacks of entry `sequence`, and marks it as lost. Returns false if it was no longer readable.
-    pub fn lose_outcome(&mut self, sequence: u64) -> bool {
-        let redeliveries = self
-            .redeliveries
-            .extract_if(.., |_, original| *original == sequence);
-        for callback in redeliveries.map(|(callback, _)| callback).chain([sequence]) {
+    /// Removes the redeliveries of entry `sequence` from the outbox.
+    pub fn cancel_redeliveries(&mut self, sequence: u64) {
+        let redeliveries = (self.redeliveries).extract_if(.., |_, original| *original == sequence);
+        for (callback, _) in redeliveries {
             self.outbox.remove_value(callback, u32::MAX);
         }
+    }
+
+    /// Cancels the callbacks of entry `sequence`, and marks it as lost. Returns false if it was no longer readable.
+    pub fn lose_outcome(&mut self, sequence: u64) -> bool {
+        self.cancel_redeliveries(sequence);
+        self.outbox.remove_value(sequence, u32::MAX);
         sequence > self.pruned_count
             && !self.withdrawn_sequences.contains(&sequence)
             && self.lost_sequences.insert(sequence)

@@ -182,15 +182,20 @@ impl LedgerState {
         original_sequence: u64,
         events: &mut Vec<Event>,
     ) -> CommandResult {
-        let bank = self.find_bank_mut(record.header.submitter, original_sequence);
-        let Some(bank) = bank.filter(|bank| {
+        let id = record.header.submitter;
+        let is_retained = (self.find_bank(id, original_sequence)).is_some_and(|bank| {
             original_sequence > bank.pruned_count
                 && !bank.withdrawn_sequences.contains(&original_sequence)
-        }) else {
+        });
+        if !is_retained {
             return CommandResult::Pruned;
-        };
-        // An imported history has no outbox, and its retention waits for no callback.
-        if get_base(original_sequence) == 0 {
+        }
+        let bank = self.banks.entry(id).or_default();
+        if self.parameters.version >= 7 {
+            // The new callback replaces a pending one, so the state has at most one for each job.
+            bank.cancel_redeliveries(original_sequence);
+        }
+        if self.parameters.version >= 7 || get_base(original_sequence) == 0 {
             (bank.redeliveries).insert(bank.entry_count + 1, original_sequence);
         }
         self.append_terminal_entry(record, None, events);

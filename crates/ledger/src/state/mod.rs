@@ -373,14 +373,20 @@ impl LedgerState {
                 self.complete_since = self.complete_since.max(limit);
                 self.first_sequence = first_sequence.clamp(self.first_sequence, self.next_sequence);
                 for (bank, sequence) in first_bank_sequences {
+                    let sequence = sequence.min(self.find_import_retention_end(bank, sequence));
                     if let Some(bank) = self.find_bank_mut(bank, sequence) {
                         bank.prune_entries(sequence);
                     }
                 }
                 CommandResult::Done
             }
-            Command::ExpireEntries { bank, sequences } => {
+            Command::ExpireEntries {
+                bank,
+                mut sequences,
+            } => {
                 let first_sequence = sequences.first().copied().unwrap_or(0);
+                let end = self.find_import_retention_end(bank, first_sequence);
+                sequences.retain(|&sequence| sequence < end);
                 if let Some(bank) = self.find_bank_mut(bank, first_sequence) {
                     bank.expire_entries(sequences);
                 }

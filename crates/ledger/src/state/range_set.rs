@@ -50,6 +50,10 @@ impl RangeSet {
             .flat_map(move |(&start, &end)| start.max(range.start)..end.min(range.end))
     }
 
+    pub fn intersects_set(&self, other: &Self) -> bool {
+        (other.0.iter()).any(|(&start, &end)| self.list_within(start..end).next().is_some())
+    }
+
     pub fn count_values(&self) -> u64 {
         self.0.iter().map(|(start, end)| end - start).sum()
     }

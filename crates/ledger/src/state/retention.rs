@@ -7,9 +7,32 @@ use bulwark_types::ids::BankId;
 use super::{Event, LedgerState, TerminalEntry, imports::get_base};
 
 impl LedgerState {
-    /// Returns the lowest bank sequence number that an undelivered callback of `bank` retains.
-    pub fn get_first_awaited_sequence(&self, bank: BankId) -> Option<u64> {
-        self.banks.get(&bank)?.get_first_awaited_sequence()
+    /// Returns the lowest bank sequence number that an undelivered callback of `bank` retains, in the history with `base`.
+    pub fn get_first_awaited_sequence(&self, bank: BankId, base: u64) -> Option<u64> {
+        let own_bank = self.banks.get(&bank)?;
+        if base == 0 {
+            return own_bank.get_first_awaited_sequence();
+        }
+        // An imported callback can be the redelivery of any job that its source had, imported ones included.
+        let has_imported_callback = (self.imports.histories.values())
+            .filter_map(|history| history.callbacks.get(&bank))
+            .any(|callbacks| own_bank.outbox.intersects_set(callbacks));
+        if has_imported_callback {
+            return Some(self.get_history_sequences(bank, base).start);
+        }
+        let originals = own_bank.redeliveries.values().copied();
+        originals
+            .filter(|&sequence| get_base(sequence) == base)
+            .min()
+    }
+
+    /// Returns the end of the imported entries of `bank` that retention may remove, in the history that has `sequence`.
+    /// A redelivery can be logged between the leader's choice and its command.
+    pub(super) fn find_import_retention_end(&self, bank: BankId, sequence: u64) -> u64 {
+        let base = get_base(sequence);
+        (self.get_first_awaited_sequence(bank, base))
+            .filter(|_| base > 0 && self.parameters.version >= 7)
+            .unwrap_or(u64::MAX)
     }
 
     /// Returns whether the bank of `entry` no longer retains it.

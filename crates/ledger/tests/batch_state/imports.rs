@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bulwark_ledger::{
     command::Command,
-    state::{Event, LoggedRecord, TerminalEntry},
+    state::{Event, LoggedRecord, Parameters, TerminalEntry},
     testing::{TestLog, build_terminal_entry},
 };
 use bulwark_messages::ledger_api::{ExportPosition, FeeSums};
@@ -187,6 +187,77 @@ fn withdrawn_entry_does_not_take_its_key_back_from_a_retry() {
         .filter(|&number| number != 8)
         .map(|number| base + number);
     assert_eq!(indexed_sequences, Vec::from_iter(expected));
+}
+
+/// Returns an heir that has imported `source`, and the base of that history.
+fn import_source(source: &Source) -> (TestLog, u64) {
+    let mut heir = TestLog::default();
+    let parameters = Parameters {
+        version: 7,
+        ..Parameters::INITIAL
+    };
+    heir.append_entry(1, &[Command::SetParameters(parameters)]);
+    while let Some(page) = source.build_page(&heir) {
+        heir.append_entry(1, &[page]);
+    }
+    let (base, _) = heir.state.find_import(SOURCE).unwrap();
+    (heir, base)
+}
+
+/// Applies both commands of retention to all entries of the history with `base`, and returns the first that stays.
+fn apply_retention(heir: &mut TestLog, base: u64) -> u64 {
+    let sequences = heir.state.get_history_sequences(BANK, base);
+    let expiration = Command::ExpireEntries {
+        bank: BANK,
+        sequences: sequences.clone().collect(),
+    };
+    let prune = Command::Prune {
+        first_sequence: 0,
+        first_bank_sequences: vec![(BANK, sequences.end)],
+        limit: heir.now,
+    };
+    heir.append_entry(1, &[expiration, prune]);
+    heir.state.get_history_sequences(BANK, base).start - base
+}
+
+fn acknowledge_callbacks(heir: &mut TestLog) {
+    let (bank, sequences) = (BANK, heir.state.list_callbacks(BANK, 0..u64::MAX).collect());
+    heir.append_entry(1, &[Command::AcknowledgeCallbacks { bank, sequences }]);
+}
+
+#[test]
+fn imported_job_is_retained_until_its_imported_callback_is_delivered() {
+    let redelivery = Command::RedeliverEntry {
+        record: build_terminal_entry(600).record,
+        original_sequence: 11,
+    };
+    let (mut heir, base) = import_source(&Source::create_after(&[redelivery]));
+    assert_eq!(
+        heir.state.get_first_awaited_sequence(BANK, base),
+        Some(base + 6)
+    );
+    assert_eq!(apply_retention(&mut heir, base), 6);
+    let job = TerminalEntry {
+        bank_sequence: base + 11,
+        ..build_terminal_entry(600)
+    };
+    assert!(heir.state.is_listed(&job));
+    acknowledge_callbacks(&mut heir);
+    assert_eq!(apply_retention(&mut heir, base), 22);
+}
+
+#[test]
+fn imported_job_is_retained_by_one_pending_redelivery() {
+    let (mut heir, base) = import_source(&Source::create());
+    let redelivery = Command::RedeliverEntry {
+        record: build_terminal_entry(600).record,
+        original_sequence: base + 11,
+    };
+    heir.append_entry(1, &vec![redelivery; 3]);
+    assert!(heir.state.list_callbacks(BANK, 0..u64::MAX).eq([3]));
+    assert_eq!(apply_retention(&mut heir, base), 11);
+    acknowledge_callbacks(&mut heir);
+    assert_eq!(apply_retention(&mut heir, base), 21);
 }
 
 #[test]
