@@ -1,4 +1,7 @@
 //! Connects the pure state to replication, the terminal store and waiting requests.
+//!
+//! Invariant: entries reach the store in ascending runs, and each run continues to the state's newest entry
+//! or begins again. So each key names its newest entry, although retention lets two entries have one key.
 
 #[cfg(test)]
 mod tests;
@@ -74,8 +77,11 @@ pub(crate) struct Shared {
 pub(crate) struct Machine {
     shared: Arc<Shared>,
     network: Arc<dyn Network>,
-    /// The store has every retained entry below this number, from fetches that may have failed later.
+    /// The end of the fetched entries. The store has them even if their snapshot was not restored.
     fetched_sequence: u64,
+    /// A fetch resumes here, since the store has indexed every retained entry below it. It is reset when the
+    /// log appends an entry, which can have the keys of a newer, fetched one.
+    resume_sequence: u64,
     /// The recovery ID of the last snapshot whose entries were restored or fetched.
     fetched_recovery_id: u64,
     /// The first entry that the last snapshot retains. The store keeps it until the next snapshot is
@@ -127,16 +133,25 @@ impl Shared {
         Ok(Vec::new())
     }
 
-    /// Indexes again each entry of `sequences` whose moved copy has been discarded with their keys.
+    /// Makes each key name its newest entry of `sequences` again. A discarded entry has taken the rows of
+    /// an earlier one with it, if it was a moved copy or had reused an idempotency key.
     async fn restore_index_rows(&self, sequences: Range<u64>) -> Result<(), StoreError> {
         for start in sequences.clone().step_by(MAX_FETCH_COUNT) {
-            let mut entries = self.read_stored_entries(start..sequences.end).await?;
-            let keys = (entries.iter())
-                .map(|entry| EntryKey::Bank(entry.record.header.submitter, entry.bank_sequence));
-            let mut rows = (self.store.clone().read_entries(keys.collect()).await?).into_iter();
-            entries.retain(|_| rows.next().flatten().is_none());
-            if !entries.is_empty() {
-                (entries.into_iter()).for_each(|entry| self.store.append_entry(entry));
+            let entries = self.read_stored_entries(start..sequences.end).await?;
+            let keys = Vec::from_iter(entries.iter().flat_map(|entry| entry.list_keys()));
+            let indexed_entries = self.store.clone().read_entries(keys.clone()).await?;
+            let mut rows: BTreeMap<_, _> = (keys.into_iter().zip(indexed_entries))
+                .filter_map(|(key, entry)| Some((key, entry?.sequence)))
+                .collect();
+            let mut has_appended = false;
+            for entry in entries {
+                if (entry.list_keys()).any(|key| rows.get(&key) < Some(&entry.sequence)) {
+                    rows.extend(entry.list_keys().map(|key| (key, entry.sequence)));
+                    self.store.append_entry(entry);
+                    has_appended = true;
+                }
+            }
+            if has_appended {
                 self.persist_entries(0).await?;
             }
         }
@@ -162,6 +177,7 @@ impl Machine {
             shared,
             network,
             fetched_sequence: 0,
+            resume_sequence: 0,
             fetched_recovery_id: 0,
             snapshot_first_sequence: 0,
         }
@@ -171,6 +187,7 @@ impl Machine {
     /// lost those entries, and gives their numbers to others.
     async fn discard_unapplied_entries(&mut self) -> Result<(), StoreError> {
         let retained = self.shared.core.lock().state.get_retained_sequences();
+        self.resume_sequence = 0;
         let (store, fetched_sequence) = (&self.shared.store, mem::take(&mut self.fetched_sequence));
         let discard = async {
             store.clone().discard_entries(retained.end).await?;
@@ -189,7 +206,9 @@ impl Machine {
         replica_index: ReplicaIndex,
     ) -> Result<(), StateMachineError> {
         let applied_sequence = self.shared.core.lock().state.get_retained_sequences().end;
-        let mut next_sequence = (retained.start).max(applied_sequence.max(self.fetched_sequence));
+        let mut next_sequence = (retained.start)
+            .max(applied_sequence)
+            .max(self.resume_sequence);
         let mut persisted_sequence = next_sequence;
         while next_sequence < retained.end {
             let entries = fetch_entries(&*self.network, replica_index, next_sequence..retained.end)
@@ -199,7 +218,8 @@ impl Machine {
                 next_sequence = entry.sequence + 1;
                 self.shared.store.append_entry(entry);
             }
-            self.fetched_sequence = next_sequence;
+            self.resume_sequence = next_sequence;
+            self.fetched_sequence = self.fetched_sequence.max(next_sequence);
             if next_sequence - persisted_sequence >= MAX_FETCHED_UNPERSISTED_COUNT {
                 self.shared.persist_entries(0).await?;
                 persisted_sequence = next_sequence;
@@ -239,6 +259,7 @@ impl StateMachine for Machine {
                     take_topic(Topic::TerminalState(key));
                     take_topic(Topic::Callback(key.bank));
                     self.shared.store.append_entry(entry);
+                    self.resume_sequence = 0;
                 }
                 Event::BatchLeased(group) | Event::CoordinatorChanged(group) => {
                     take_topic(Topic::BatchLease(group))

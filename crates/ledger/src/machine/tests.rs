@@ -276,3 +276,74 @@ async fn a_recovery_fetches_the_entries_of_an_unfinished_transfer_again() {
     machine.restore(source).await.unwrap();
     check_entries(&machine, &[kept]).await;
 }
+
+/// Returns the log in which job 1 expires, is pruned and is submitted again, and the two jobs' entries.
+fn build_reuse_log() -> (Vec<AppliedEntry>, [Arc<TerminalEntry>; 2]) {
+    let (mut log, mut log_entries, mut entries) = (TestLog::default(), Vec::new(), Vec::new());
+    for step in 0..5 {
+        let job = build_job(1, BankId(0), &[GroupId(0)], log.now.add_ms(1500), 0);
+        let commands = match step {
+            0 | 3 => vec![Command::Submit(log.build_submission(job))],
+            2 => vec![Command::Prune {
+                first_sequence: 0,
+                first_bank_sequences: vec![(BankId(0), 2)],
+                limit: log.now,
+            }],
+            _ => Vec::new(),
+        };
+        log_entries.push(log.clone().build_next_entry(1000, &commands));
+        log.append_entry(1000, &commands);
+        entries.extend(log.events.drain(..).filter_map(|event| match event {
+            Event::Terminal(entry) => Some(entry),
+            _ => None,
+        }));
+    }
+    (log_entries, entries.try_into().unwrap())
+}
+
+async fn apply_entries(machine: &mut Machine, log_entries: &[AppliedEntry]) {
+    for entry in log_entries {
+        machine.apply(entry.clone()).await.unwrap();
+    }
+}
+
+async fn read_key(machine: &Machine, entry: &TerminalEntry) -> Option<Arc<TerminalEntry>> {
+    let key = EntryKey::Job(JobKey::from(&entry.record.header));
+    machine.shared.store.read_entry(key).await.unwrap()
+}
+
+/// An archive uses the same [`Machine`].
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reused_key_names_its_newest_job_after_a_transfer_a_replay_and_a_transfer() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut machine, mut leader] = directories.each_ref().map(open_machine);
+    let (log_entries, [_, second]) = build_reuse_log();
+    apply_entries(&mut leader, &log_entries).await;
+    let source = RestoreSource::Peer {
+        snapshot: leader.build_snapshot().await.unwrap(),
+        replica_index: 0,
+    };
+    machine.network = Arc::new(Sender(Some(leader.shared)));
+    machine.fetch_missing_entries(0..2, 0).await.unwrap();
+    apply_entries(&mut machine, &log_entries[..2]).await;
+    machine.restore(source).await.unwrap();
+    assert_eq!(read_key(&machine, &second).await, Some(second));
+}
+
+/// The copy is that of a replica or an archive whose transfer was interrupted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_that_loses_the_second_job_of_a_key_gives_the_key_to_the_first() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut machine, mut leader] = directories.each_ref().map(open_machine);
+    let (log_entries, [first, _]) = build_reuse_log();
+    apply_entries(&mut leader, &log_entries).await;
+    apply_entries(&mut machine, &log_entries[..2]).await;
+    machine.network = Arc::new(Sender(Some(leader.shared)));
+    machine.fetch_missing_entries(0..2, 0).await.unwrap();
+    let epoch_start = AppliedEntry {
+        commands: vec![Command::StartEpoch { recovery_id: 7 }.encode()],
+        ..log_entries[2].clone()
+    };
+    machine.apply(epoch_start).await.unwrap();
+    assert_eq!(read_key(&machine, &first).await, Some(first));
+}
