@@ -101,25 +101,15 @@ impl Ledger {
         wait_ms: u32,
     ) -> Result<Option<JobRecord>, RequestError> {
         let deadline = compute_wait_deadline(wait_ms);
-        let mut is_confirmed = false;
+        // A terminal state needs the proof of leadership too, since retention ends it and frees its key.
+        self.replica.wait_for_linearizable_read().await?;
         loop {
             let wake_time = match self.look_up_job(key).await? {
                 Lookup::Lost(record) => {
                     return Err(RequestError::OutcomeLost(record.header.job_id));
                 }
-                // A terminal state is final, so reading it needs no proof of leadership.
                 Lookup::Terminal(entry) => return Ok(Some(Arc::unwrap_or_clone(entry).record)),
                 Lookup::Live { .. } if Instant::now() < deadline => deadline,
-                lookup if !is_confirmed => {
-                    self.replica.wait_for_linearizable_read().await?;
-                    is_confirmed = true;
-                    if let Lookup::Absent { checked_sequence } = lookup
-                        && (self.shared.core.lock().state).is_absent_since(key, checked_sequence)
-                    {
-                        return Ok(None);
-                    }
-                    continue;
-                }
                 Lookup::Absent { .. } => return Ok(None),
                 Lookup::Live { record, cutoff } => {
                     if self.wait_for_leader_time().await? < cutoff {

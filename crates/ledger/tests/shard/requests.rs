@@ -290,3 +290,22 @@ async fn a_key_is_registered_only_once_three_members_have_sent_it() {
     assert_eq!(vote(4, &generated).await, expected);
     assert_eq!(vote(2, &forged).await, expected);
 }
+
+/// A successor may have deleted the job, and admitted another under its key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_without_a_majority_returns_no_terminal_job() {
+    let client = Client::create().await;
+    client.run_jobs(0..1).await;
+    client.check_history(1).await;
+    let leader = wait_until(async || client.shard.disconnect_followers()).await;
+    let request = BankRequest::GetJob {
+        job_id: build_job_id(0),
+        wait_ms: 0,
+    };
+    let request = LedgerRequest::Bank(Default::default(), request);
+    let response = (leader.handle_request(NodeId::Agent(BANK.into()), request)).await;
+    assert!(
+        matches!(response, LedgerResponse::NotLeader(_)),
+        "{response:?}"
+    );
+}

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bulwark_consensus::{
-    Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
+    Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, Role, StartError,
 };
 use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, ShardEpochs, store::DiskStore};
 use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse};
@@ -247,6 +247,15 @@ impl Shard {
         drop(Environment::open(&directory));
         wait_until(async || DiskStore::open(&directory).ok()).await;
         result
+    }
+
+    /// Fails all further calls to the followers, which keep running. Returns the leader.
+    pub fn disconnect_followers(&self) -> Option<Arc<Ledger>> {
+        let mut replicas = self.replicas.write();
+        let is_leader = |ledger: &Ledger| ledger.watch_status().borrow().role == Role::Leader;
+        let (&index, _) = replicas.iter().find(|(_, ledger)| is_leader(ledger))?;
+        replicas.retain(|&other, _| other == index);
+        Some(replicas[&index].clone())
     }
 
     /// Leaves each replica with only what requests make it do.
