@@ -10,11 +10,13 @@ use std::{sync::Arc, time::Duration};
 use bulwark_messages::ledger_api::JobRecord;
 use bulwark_submitter::NewCheck;
 use bulwark_types::{
+    TIMEOUT_RANGE_MS,
     ids::{Digest, JobId},
     outage::compute_collection_time_ms,
     policy::Policy,
     record::MemberRole,
     slot_table::Route,
+    time::Timestamp,
 };
 use futures::FutureExt;
 use tokio::time::Instant;
@@ -89,6 +91,15 @@ fn answer_retry(
     }
 }
 
+/// Returns whether retention can free the key of `record` before `deadline`, until which a delayed attempt is admitted.
+fn may_be_deleted_before(record: &JobRecord, deadline: Timestamp, view: &ShardView) -> bool {
+    let earliest_decision = (record.header.deadline).subtract_ms((*TIMEOUT_RANGE_MS.end()).into());
+    let retention_seconds = view.configuration.settings.retention_seconds;
+    record.header.deadline < deadline
+        && retention_seconds
+            .is_some_and(|seconds| earliest_decision.add_ms(1000 * seconds) < deadline)
+}
+
 impl Submission {
     async fn send_with_refresh(self) -> SubmitResult {
         let shard = self.agent.get_job_shard(self.job_id);
@@ -102,7 +113,10 @@ impl Submission {
         match result {
             Err(SubmitError::Mismatch(cause)) => Err(SubmitError::Unknown(cause)),
             Err(
-                SubmitError::Overloaded { .. }
+                // Retention can free the key before a delayed attempt arrives.
+                SubmitError::Conflict
+                | SubmitError::OutcomeLost(_)
+                | SubmitError::Overloaded { .. }
                 | SubmitError::Contributor { .. }
                 | SubmitError::Policy(_)
                 | SubmitError::InvalidField(_),
@@ -129,7 +143,7 @@ impl Submission {
             Ok(submission) => submission,
             Err(error) => return self.find_saved_job(shard).await.unwrap_or(Err(error)),
         };
-        let job_id = submission.header.job_id;
+        let (job_id, deadline) = (submission.header.job_id, submission.header.deadline);
         let request_key = agent.get_secret().derive_request_key(&submission.header);
         tracing::debug!(target: "timeline", job = %job_id, submission_id = %self.job_id, "check sent");
         match self
@@ -140,6 +154,8 @@ impl Submission {
                 // The job of an earlier request has another ID.
                 if record.header.job_id == job_id {
                     agent.metrics.record_new_job(&record, shard);
+                } else if *had_unknown_outcome && may_be_deleted_before(&record, deadline, &view) {
+                    return Err(LedgerError::RefusedAfterUnknownOutcome.into());
                 }
                 Ok(*record)
             }

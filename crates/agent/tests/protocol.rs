@@ -57,12 +57,35 @@ async fn leader_receives_neither_the_borrower_id_nor_the_reference_in_plaintext(
 #[tokio::test]
 async fn refusal_after_an_unknown_outcome_is_not_a_4xx() {
     let mut world = TestWorld::start().await;
-    for refusal in [OVERLOADED, build_contributor_failure("no")] {
+    for refusal in [
+        OVERLOADED,
+        build_contributor_failure("no"),
+        BankResponse::OutcomeLost(Default::default()),
+    ] {
         let response = world.post_check("key", "bank-01");
         (world.receive_submission().await.1).respond_with_unknown_outcome();
         world.receive_submission().await.1.respond(refusal);
         assert_eq!(response.await.unwrap().0, 503);
     }
+}
+
+/// Retention can delete the conflicting job before the unanswered attempt arrives.
+#[tokio::test]
+async fn conflict_after_an_unknown_outcome_is_not_a_4xx() {
+    let mut world = TestWorld::start().await;
+    let response = world.post_check("key", "bank-00");
+    let (submission, call) = world.receive_submission().await;
+    call.respond_with_unknown_outcome();
+    let other_header = JobHeader {
+        request_digest: Default::default(),
+        ..submission.header.clone()
+    };
+    let get_response = |request: &BankRequest| match request {
+        BankRequest::SubmitCheck(_) => BankResponse::Conflict,
+        _ => build_job_response(&other_header),
+    };
+    let result = world.answer_until_finished(response, get_response).await;
+    assert_eq!(result.unwrap().0, 503);
 }
 
 #[tokio::test]
