@@ -18,7 +18,7 @@ use crate::slow_leader::{CHECK_INTERVAL, SlowLeaderDetector};
 use crate::types::LogId;
 use crate::{ReplicaIndex, Role};
 
-/// A peer is present if it has answered within this time.
+/// A peer is present if it accepts entries, and has answered within this time.
 const PRESENCE_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -116,8 +116,8 @@ fn select_exclusion_step<R: Send + 'static>(
     absences: &mut Absences,
 ) -> Option<Exclusion> {
     for index in shared.config.list_peers() {
-        let is_fenced = shared.get_peer_state(index).fence.is_some();
-        let is_present = !is_fenced && shared.latencies.lock().has_answered(index, PRESENCE_WINDOW);
+        let is_present = shared.get_peer_state(index).accepts_entries()
+            && shared.latencies.lock().has_answered(index, PRESENCE_WINDOW);
         let count = absences.missed_counts.entry(index).or_default();
         *count = u32::from(!is_present) * count.saturating_add(1);
         if *count == 1 {
@@ -138,7 +138,7 @@ fn find_better_connected(shared: &Shared, absences: &Absences) -> u8 {
             .filter(move |&(&index, &count)| (count == 0) == is_present && shared.is_counted(index))
             .map(|(&index, _)| (index, shared.get_peer_state(index)))
     };
-    let missed_mask = (list_peers(false).filter(|(_, peer)| peer.fence.is_none()))
+    let missed_mask = (list_peers(false).filter(|(_, peer)| peer.accepts_entries()))
         .fold(0, |mask, (index, _)| mask | 1 << index);
     (list_peers(true).filter(|(_, peer)| peer.reachable_mask & missed_mask != 0))
         .fold(0, |mask, (index, _)| mask | 1 << index)

@@ -11,10 +11,13 @@ use bulwark_simulation_runtime::{Files, sleep_ms};
 use crate::network::Action::{self, Deliver, Drop, Hold};
 use crate::network::Kind::{PreVote, Replication, Response};
 use crate::recovery_traces::run_trace;
+use crate::slow_replicas::stall_disk;
 use crate::world::{ALL, World, simulate};
 
 /// The documented time in which an absent replica is excluded.
 const EXCLUSION_MS: u64 = 2000;
+/// The documented duration of a write after which a replica counts as absent.
+const DISK_TIMEOUT_MS: u64 = 2000;
 
 fn get_excluded_index(world: &World, index: ReplicaIndex) -> Option<ReplicaIndex> {
     world.get_replica(index)?.get_statistics().excluded_index
@@ -76,6 +79,37 @@ fn four_replicas_resume_after_any_restart() {
             world.converge_shard().await;
         });
     }
+}
+
+#[test]
+fn a_replica_with_a_hung_disk_is_excluded_and_four_resume_without_it() {
+    for seed in 0..6 {
+        simulate(seed, |world| async move {
+            let (leader, [e, a, b, _]) = world.converge_shard().await;
+            stall_disk(&world, e);
+            world.write_until_acknowledged().await;
+            sleep_ms(DISK_TIMEOUT_MS + EXCLUSION_MS).await;
+            assert_eq!(get_excluded_index(&world, leader), Some(e));
+            world.restart_replica(a);
+            world.restart_replica(b);
+            let have_recovered = || world.is_recovered(a) && world.is_recovered(b);
+            world.wait_until("both recover", have_recovered).await;
+            world.write_until_acknowledged().await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_with_a_slow_disk_is_not_excluded() {
+    simulate(0, |world| async move {
+        let (leader, [slow, ..]) = world.converge_shard().await;
+        world.get_disk(slow).state.lock().max_latency_ms = DISK_TIMEOUT_MS + 1000;
+        world.start_load(100);
+        for _ in 0..600 {
+            sleep_ms(100).await;
+            assert_eq!(get_excluded_index(&world, leader), None);
+        }
+    });
 }
 
 /// E returns just as one replica dies and another restarts, so the three that run cannot elect.

@@ -304,7 +304,7 @@ fn the_failover_time_follows_the_round_trip() {
     }
 }
 
-fn stall_disk(world: &World, index: ReplicaIndex) {
+pub fn stall_disk(world: &World, index: ReplicaIndex) {
     world.get_disk(index).state.lock().max_latency_ms = 1 << 32;
 }
 
