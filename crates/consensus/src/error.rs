@@ -46,9 +46,6 @@ pub enum StartError {
         /// The replica's identity.
         expected: Identity,
     },
-    /// The disk has a log and no identity. The application must check it, and then write one.
-    #[error("the data names no cluster")]
-    MissingIdentity,
     /// See [`crate::StoredIdentity::has_left`].
     #[error(
         "the replica has left epoch {0}, since its operator consented to a recovery; install the record that declares it"

@@ -302,7 +302,7 @@ impl<R: Send + 'static> Replica<R> {
     }
 }
 
-/// Loads `disk` if it has the identity `expected`, or is new.
+/// Loads `disk` if it has the identity `expected`, or is new. The application gives one to an earlier release's disk.
 async fn open_storage(disk: &dyn Disk, expected: Identity) -> Result<Loaded, LoadError> {
     let stored = StoredIdentity::read_from(disk).await?;
     if let Some(StoredIdentity {
@@ -322,7 +322,7 @@ async fn open_storage(disk: &dyn Disk, expected: Identity) -> Result<Loaded, Loa
     let loaded = load_storage(disk).await?;
     if stored.is_none() {
         if loaded.get_last_log_id().is_some() {
-            return Err(LoadError::Fatal(StartError::MissingIdentity));
+            return Err(LoadError::Corrupt("the log has no identity file".into()));
         }
         StoredIdentity::from(expected).write_to(disk).await?;
     }

@@ -117,15 +117,16 @@ async fn a_replica_starts_only_with_its_own_identity_and_keeps_other_data() {
         shard.start_replica(0).await,
         Err(StartError::LeftEpoch(0))
     ));
-    fs::remove_file(list_files(&shard, 0, "epoch").remove(0)).unwrap();
-    assert!(matches!(
-        shard.start_replica(0).await,
-        Err(StartError::MissingIdentity)
-    ));
     own.write_to(&disk).await.unwrap();
     shard.start_replica(0).await.unwrap();
     assert!(list_files(&shard, 0, "corrupt-").is_empty());
     assert!(write_command(&shard, b"command").await > position);
+
+    // A log without an identity is never used.
+    shard.stop_replica(0).await;
+    fs::remove_file(list_files(&shard, 0, "epoch").remove(0)).unwrap();
+    shard.start_replica(0).await.unwrap();
+    assert!(!list_files(&shard, 0, "corrupt-").is_empty());
 }
 
 #[tokio::test]

@@ -125,15 +125,20 @@ fn list_group_keys(log: &StoredLog) -> Result<BTreeMap<GroupId, PublicKey>, Form
     Ok(keys)
 }
 
-/// Before version 5 the state lists no uncertified decisions, so a new epoch drops the uncertified entries.
-fn find_last_kept_index(log: &StoredLog) -> Result<u64, FormatError> {
+/// Returns the newest [`crate::state::Parameters::version`] in `log`.
+fn find_rules_version(log: &StoredLog) -> Result<u8, FormatError> {
     let mut version = decode_snapshot(log)?.get_parameters().version;
     for bytes in &log.commands {
         if let Command::SetParameters(parameters) = Command::decode(bytes)? {
             version = version.max(parameters.version);
         }
     }
-    Ok(if version < 5 {
+    Ok(version)
+}
+
+/// Before version 5 the state lists no uncertified decisions, so a new epoch drops the uncertified entries.
+fn find_last_kept_index(log: &StoredLog) -> Result<u64, FormatError> {
+    Ok(if find_rules_version(log)? < 5 {
         log.commit_index
     } else {
         u64::MAX
@@ -201,6 +206,11 @@ impl ShardEpochs<'_> {
             let log = read_log(disk).await?;
             if log.last_position.is_none() {
                 return Ok(None);
+            }
+            // Every release with version 6 writes the identity before the log.
+            if find_rules_version(&log)? >= 6 {
+                let cause = "the log has lost its identity file";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, cause).into());
             }
             self.check_group_keys(&list_group_keys(&log)?)?;
             return Ok(Some(self.build_identity(0).into()));

@@ -146,6 +146,20 @@ async fn a_replica_from_before_a_restore_keeps_its_files_and_joins_the_new_epoch
 }
 
 #[tokio::test]
+async fn a_replica_that_has_lost_its_identity_file_rebuilds_itself() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let replica = parse_node("ledger:0:4");
+    wait_for_snapshot(&cluster, replica).await;
+    cluster.kill_process(replica).unwrap();
+    let directory = workspace.join("cluster/ledger-0-4/data/raft");
+    fs::remove_file(directory.join("epoch.v1")).unwrap();
+    cluster.spawn_process(replica).unwrap();
+    (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    assert!(directory.join("corrupt-snapshot.v1").exists());
+}
+
+#[tokio::test]
 async fn commands_leave_files_that_the_replica_can_use() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
