@@ -69,7 +69,7 @@ pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), Depl
         None => path.to_owned(),
     };
     let directory = path.parent().unwrap_or(path);
-    fs::create_dir_all(directory).with_path(directory)?;
+    bulwark_storage::create_missing_directories(directory, 0o777).with_path(directory)?;
     let mode = previous.as_ref().map_or(access as u32, MetadataExt::mode);
     let write_content = |file: &mut File| {
         if let Some(previous) = previous {
@@ -106,7 +106,7 @@ pub(crate) fn link_file(source: &Path, destination: &Path) -> Result<(), DeployE
 
 /// Creates `directory`, or checks that it is empty, so that no key is ever overwritten.
 pub(crate) fn create_empty_directory(directory: &Path) -> Result<(), DeployError> {
-    fs::create_dir_all(directory).with_path(directory)?;
+    bulwark_storage::create_missing_directories(directory, 0o777).with_path(directory)?;
     match fs::read_dir(directory).with_path(directory)?.next() {
         Some(_) => Err("the directory is not empty").with_path(directory),
         None => Ok(()),

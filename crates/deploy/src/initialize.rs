@@ -36,7 +36,7 @@ pub fn initialize_cluster(plan: &Plan, directory: &Path) -> Result<ClusterManife
         return Err("it already exists").with_path(&path);
     }
     plan.check_first_agents()?;
-    std::fs::create_dir_all(&directory).with_path(&directory)?;
+    bulwark_storage::create_missing_directories(&directory, 0o777).with_path(&directory)?;
     // An invalid plan leaves nothing behind.
     let staging = tempfile::tempdir_in(&directory).with_path(&directory)?;
     // Concurrent fsyncs share journal commits.

@@ -179,7 +179,8 @@ impl LogWriter {
             data_directory.join(JOURNAL_DIRECTORY),
             data_directory.join(HEAD_FILE),
         );
-        fs::create_dir_all(data_directory).with_path(data_directory)?;
+        (bulwark_storage::create_missing_directories(data_directory, 0o700))
+            .with_path(data_directory)?;
         let mut options = File::options();
         let head_file =
             (options.create(true).truncate(false).write(true).open(&path)).with_path(&path)?;

@@ -4,9 +4,9 @@
 //! only copy of the jobs that the recovery has lost.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io,
-    os::unix::fs::{DirBuilderExt, MetadataExt, chown},
+    os::unix::fs::{MetadataExt, chown},
     path::{Path, PathBuf},
 };
 
@@ -45,7 +45,7 @@ pub(crate) fn block_on<T, E: Into<anyhow::Error>>(
 }
 
 pub(crate) fn create_directory(path: &Path) -> Result<File> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let created = bulwark_storage::create_missing_directories(path, 0o700);
     (created.and_then(|()| File::open(path)))
         .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -1,8 +1,8 @@
 //! Keeps a process's data private.
 
 use std::{
-    fs::{self, DirBuilder, Permissions},
-    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    fs::{self, Permissions},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
 
@@ -13,7 +13,7 @@ const STICKY_BIT: u32 = 0o1000;
 
 /// Creates `path` for its owner only. An existing directory keeps the permissions of its owner and group.
 pub fn create_data_directory(path: &Path) -> Result<()> {
-    let mode = (DirBuilder::new().recursive(true).mode(0o700).create(path))
+    let mode = bulwark_storage::create_missing_directories(path, 0o700)
         .and_then(|()| path.metadata())
         .with_context(|| format!("cannot create data_directory {}", path.display()))?
         .mode();

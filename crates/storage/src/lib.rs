@@ -10,6 +10,7 @@ pub use frame::{
     write_frame_header,
 };
 pub use replacement::{
-    create_directory, replace_file, replace_private_file, replace_shared_file, sync_directory,
+    create_directory, create_missing_directories, replace_file, replace_private_file,
+    replace_shared_file, sync_directory,
 };
 pub use versioned_file::{FileFormat, ReadError};

@@ -2,9 +2,9 @@
 //! content. The new content is durable when a function returns.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::Path,
 };
 
@@ -22,10 +22,22 @@ pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Creates `directory` unless it exists, and makes its entry in its parent durable.
+/// Durably creates `directory` and its missing ancestors, with `mode`. It opens no parent of an existing
+/// directory, which may be unreadable.
+pub fn create_missing_directories(directory: &Path, mode: u32) -> io::Result<()> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    let missing_paths = Vec::from_iter(directory.ancestors().take_while(is_missing));
+    (DirBuilder::new().recursive(true).mode(mode)).create(directory)?;
+    (missing_paths.into_iter()).try_for_each(|path| sync_directory(get_directory(path)))
+}
+
+/// Creates `directory` unless it exists, and makes its entry in its parent durable. A crash may have
+/// interrupted an earlier call.
 pub fn create_directory(directory: &Path) -> io::Result<()> {
-    fs::create_dir_all(directory)?;
-    sync_directory(get_directory(directory))
+    match directory.is_dir() {
+        true => sync_directory(get_directory(directory)),
+        false => create_missing_directories(directory, 0o777),
+    }
 }
 
 fn commit_file(file: NamedTempFile, path: &Path) -> io::Result<()> {

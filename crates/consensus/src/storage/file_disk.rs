@@ -114,8 +114,7 @@ impl Directory {
 
     fn create(data_directory: &Path, name: &str) -> io::Result<Self> {
         let path = data_directory.join(name);
-        fs::create_dir_all(&path).map_err(|error| add_path(error, &path))?;
-        File::open(data_directory)?.sync_all()?;
+        bulwark_storage::create_directory(&path).map_err(|error| add_path(error, &path))?;
         Self::open(path)
     }
 

@@ -11,9 +11,11 @@ use std::{
     time::Duration,
 };
 
+use bulwark_storage::sync_directory;
 use futures::future::ready;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
+use walkdir::WalkDir;
 
 use super::{
     EntryKey, StoreError, StoreFuture, TerminalEntry, TerminalStore,
@@ -66,14 +68,41 @@ pub(crate) fn remove_directory(path: &Path) -> io::Result<()> {
     ignore_absence(fs::remove_dir_all(path))
 }
 
+/// Opens or creates the trees. The library does not sync every directory in which it creates an entry.
+fn open_trees(data_directory: &Path) -> Result<Arc<Trees>, StoreError> {
+    let directory = data_directory.join(STORE_DIRECTORY);
+    let trees = Trees::open(&directory)
+        .map_err(|error| StoreError::wrap_open_error(error, || read_files(&directory)))?;
+    let sync_directories = || {
+        for entry in WalkDir::new(&directory) {
+            let entry = entry?;
+            if entry.file_type().is_dir() {
+                sync_directory(entry.path())?;
+            }
+        }
+        sync_directory(data_directory)
+    };
+    sync_directories().map_err(StoreError::wrap_failure)?;
+    Ok(trees.into())
+}
+
+fn read_files(directory: &Path) -> io::Result<()> {
+    for entry in WalkDir::new(directory) {
+        let entry = entry?;
+        if entry.file_type().is_file() {
+            io::copy(&mut fs::File::open(entry.path())?, &mut io::sink())?;
+        }
+    }
+    Ok(())
+}
+
 impl DiskStore {
     /// Opens or creates the store. A corrupt store opens, and fails every read until it is cleared.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let trees = if data_directory.join(CORRUPT_MARKER).exists() {
             Err(StoreError::Corrupt(format!("{CORRUPT_MARKER} exists")))
         } else {
-            (Trees::open(&data_directory.join(STORE_DIRECTORY)).map(Arc::new))
-                .map_err(StoreError::wrap_read_error)
+            open_trees(data_directory)
         };
         if let Err(error @ StoreError::Failed(_)) = trees {
             return Err(error);
@@ -150,7 +179,7 @@ impl DiskStore {
         *trees = Err(StoreError::wrap_failure("the store is closed"));
         self.set_directory_aside()
             .map_err(StoreError::wrap_failure)?;
-        *trees = Ok(Trees::open(&self.data_directory.join(STORE_DIRECTORY))?.into());
+        *trees = Ok(open_trees(&self.data_directory)?);
         Ok(())
     }
 
@@ -161,7 +190,7 @@ impl DiskStore {
         remove_directory(if is_partial_rebuild { &store } else { &damaged })?;
         ignore_absence(fs::rename(store, damaged))?;
         ignore_absence(fs::remove_file(marker))?;
-        fs::File::open(&self.data_directory)?.sync_all()
+        sync_directory(&self.data_directory)
     }
 
     fn run_blocking<T: Send + 'static>(
@@ -263,7 +292,7 @@ impl TerminalStore for DiskStore {
 
     fn mark_corrupt(&self) {
         let marker = fs::File::create(self.data_directory.join(CORRUPT_MARKER));
-        if let Err(error) = marker.and_then(|marker| marker.sync_all()) {
+        if let Err(error) = marker.and_then(|_| sync_directory(&self.data_directory)) {
             tracing::error!(%error, "cannot create {CORRUPT_MARKER}");
         }
     }

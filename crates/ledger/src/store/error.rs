@@ -34,6 +34,20 @@ impl StoreError {
             _ => error.into(),
         }
     }
+
+    /// Opening both reads and syncs, so its I/O error is damage only if `read_files` has one too.
+    pub(super) fn wrap_open_error(
+        error: fjall::Error,
+        read_files: impl FnOnce() -> io::Result<()>,
+    ) -> Self {
+        match find_io_error(&error).is_some_and(is_unreadable_data) {
+            true => read_files().map_or_else(
+                |error| Self::wrap_read_error(error.into()),
+                |()| error.into(),
+            ),
+            false => error.into(),
+        }
+    }
 }
 
 impl From<fjall::Error> for StoreError {
@@ -80,5 +94,9 @@ mod tests {
         assert!(!is_corrupt(StoreError::wrap_read_error(build_error(
             Errno::MFILE
         ))));
+        let wrap_open_error =
+            |read_result| StoreError::wrap_open_error(build_error(Errno::IO), || read_result);
+        assert!(!is_corrupt(wrap_open_error(Ok(()))));
+        assert!(is_corrupt(wrap_open_error(Err(Errno::IO.into()))));
     }
 }
