@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 use tokio::time::sleep;
 
-use crate::ledger_clock::{ClockReading, LedgerClock, MAX_READING_INTERVAL};
+use crate::ledger_clock::{ClockReading, LedgerClock, LedgerTime, MAX_READING_INTERVAL};
 use crate::peer::spawn_probe;
 use crate::shared::Shared;
 
@@ -15,10 +15,14 @@ impl Shared {
         (self.ledger_clock.lock(), ClockReading::new(&*self.clock))
     }
 
-    /// See [`LedgerClock::read_time_ms`].
-    pub fn read_ledger_time(&self) -> Option<u64> {
+    /// See [`LedgerClock::read_time`].
+    pub fn read_ledger_clock(&self) -> Option<LedgerTime> {
         let (mut clock, reading) = self.lock_ledger_clock();
-        clock.read_time_ms(reading)
+        clock.read_time(reading)
+    }
+
+    pub fn read_ledger_time(&self) -> Option<u64> {
+        self.read_ledger_clock().map(|time| time.time_ms)
     }
 
     /// Returns whether this replica has had ledger time, and has none now.
@@ -39,6 +43,8 @@ impl Shared {
 
     fn poll_clock_probes(&self) -> bool {
         let (mut clock, reading) = self.lock_ledger_clock();
+        // A follower measures ledger time too, so that an election leaves no unmeasured interval.
+        clock.read_time(reading);
         clock.poll_probes(reading)
     }
 }

@@ -9,6 +9,9 @@
 //! A sample is an offset from the local monotonic clock, and is only as good as that clock has been
 //! since. So samples expire, and any sign of a pause or a step suspends all of them at once.
 //! `docs/internals/replication.md` has the error bounds.
+//!
+//! If a majority of clocks steps back, ledger time cannot follow. It then runs by the monotonic clock,
+//! slightly slower, until they have caught up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,6 +50,34 @@ impl ClockReading {
             instant: Instant::now(),
             wall_time: clock.get_wall_time(),
         }
+    }
+}
+
+/// A reading of ledger time.
+#[derive(Clone, Copy, Debug)]
+pub struct LedgerTime {
+    /// Milliseconds since the Unix epoch.
+    pub time_ms: u64,
+    /// From this ledger time on, it has not advanced faster than this replica's monotonic clock.
+    pub steady_since_ms: u64,
+    /// By how much `time_ms` is ahead of the clocks, after those have stepped back.
+    pub lead_ms: u64,
+}
+
+/// A ledger time, and when it was read.
+#[derive(Clone, Copy)]
+struct Anchor {
+    time_ms: u64,
+    instant: Instant,
+}
+
+impl Anchor {
+    /// Returns the lowest and the highest time that drift permits at `instant`.
+    fn extrapolate_time(self, instant: Instant) -> (u64, u64) {
+        let elapsed = instant - self.instant;
+        let add_duration = |duration: Duration| self.time_ms + duration.as_millis() as u64;
+        let drift = elapsed / DRIFT_DIVISOR;
+        (add_duration(elapsed - drift), add_duration(elapsed + drift))
     }
 }
 
@@ -123,6 +154,10 @@ pub(crate) struct LedgerClock {
     probed_at: Instant,
     /// The time of the last applied entry.
     applied_ms: u64,
+    /// Ledger time continues from it while the clocks are far behind the log.
+    lower_anchor: Option<Anchor>,
+    /// The first ledger time after the last forward step, and the reading that bounds later ones most tightly.
+    steady_run: Option<(u64, Anchor)>,
 }
 
 impl LedgerClock {
@@ -138,14 +173,51 @@ impl LedgerClock {
             agreed_at: None,
             probed_at: reading.instant,
             applied_ms: 0,
+            lower_anchor: None,
+            steady_run: None,
         }
     }
 
     /// Returns `None` unless a majority of clocks agree at `reading`.
-    pub fn read_time_ms(&mut self, reading: ClockReading) -> Option<u64> {
+    pub fn read_time(&mut self, reading: ClockReading) -> Option<LedgerTime> {
         self.update_offset(reading);
-        let estimate = self.offset?.saturating_add(reading.instant - self.origin);
-        Some(self.applied_ms.max(estimate.as_millis() as u64))
+        let instant = reading.instant;
+        let estimate_ms = (self.offset?.saturating_add(instant - self.origin)).as_millis() as u64;
+        let running_ms = self.continue_time(estimate_ms, instant);
+        let time_ms = running_ms.max(self.applied_ms);
+        Some(LedgerTime {
+            time_ms,
+            steady_since_ms: self.find_steady_start(time_ms, instant),
+            lead_ms: running_ms - estimate_ms,
+        })
+    }
+
+    /// Returns `estimate_ms`, unless the log has been further ahead of it than correct clocks permit.
+    /// For a smaller difference, ledger time stands still.
+    fn continue_time(&mut self, estimate_ms: u64, instant: Instant) -> u64 {
+        let max_wait = self.config.clock_skew_bound + self.config.get_stall_timeout();
+        let lower_ms = (self.lower_anchor).map(|anchor| anchor.extrapolate_time(instant).0);
+        let lower_ms = lower_ms.filter(|&time_ms| time_ms > estimate_ms);
+        let time_ms = self.applied_ms;
+        if time_ms > lower_ms.unwrap_or(estimate_ms + max_wait.as_millis() as u64) {
+            self.lower_anchor = Some(Anchor { time_ms, instant });
+            return time_ms;
+        }
+        self.lower_anchor = self.lower_anchor.filter(|_| lower_ms.is_some());
+        lower_ms.unwrap_or(estimate_ms)
+    }
+
+    /// Returns [`LedgerTime::steady_since_ms`]. Correct clocks can move ledger time by twice the skew bound.
+    fn find_steady_start(&mut self, time_ms: u64, instant: Instant) -> u64 {
+        let new_anchor = Anchor { time_ms, instant };
+        let (start_ms, anchor) = self.steady_run.get_or_insert((time_ms, new_anchor));
+        let (_, upper_ms) = anchor.extrapolate_time(instant);
+        if time_ms > upper_ms + 2 * self.config.clock_skew_bound.as_millis() as u64 {
+            (*start_ms, *anchor) = (time_ms, new_anchor);
+        } else if time_ms < upper_ms {
+            *anchor = new_anchor;
+        }
+        *start_ms
     }
 
     /// Keeps later readings at or above the time of an applied entry.

@@ -49,6 +49,7 @@ pub use environment::{
 };
 pub use error::{NotLeader, ProposeError, StartError};
 pub use identity::Identity;
+pub use ledger_clock::LedgerTime;
 pub use queue::Urgency;
 pub use released_recovery::RecoveryMark;
 pub use replica::Replica;

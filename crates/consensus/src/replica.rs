@@ -170,6 +170,11 @@ impl<R: Send + 'static> Replica<R> {
         self.0.shared.read_ledger_time()
     }
 
+    /// Like [`Self::get_ledger_time`], with the interval before it that is known to have elapsed.
+    pub fn read_ledger_clock(&self) -> Option<crate::LedgerTime> {
+        self.0.shared.read_ledger_clock()
+    }
+
     /// After a pause or a clock step, waits until the peers have answered, or for a request's timeout.
     pub async fn wait_for_ledger_time(&self) {
         let (shared, started_at) = (&self.0.shared, Instant::now());

@@ -319,6 +319,15 @@ impl TestLog {
         })
     }
 
+    /// Returns the command by which a leader that has run since `start` records the present time.
+    pub fn build_elapsed_time(&self, start: Timestamp) -> Command {
+        Command::RecordElapsedTime(bulwark_types::expiry_clock::MeasuredInterval {
+            start,
+            end: self.now,
+            lead_ms: 0,
+        })
+    }
+
     /// Returns the command by which member 0 takes the next coordinator term of `group`.
     pub fn build_claim(&self, group: GroupId) -> Command {
         Command::ClaimCoordinator {

@@ -735,6 +735,24 @@ fn a_moved_entry_is_emitted_once_and_still_precedes_its_slot_move() {
 }
 
 #[test]
+fn a_step_of_the_clocks_ends_no_retention() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut scenario = Scenario::new();
+    scenario.turn_on_version(7);
+    let (log, start) = (&mut scenario.0.clone(), scenario.0.now);
+    log.append_entry(2 * DAY_MS, &[]);
+    let step_end = log.now;
+    log.append_entry(5000, &[]);
+    log.append_entry(0, &[log.build_elapsed_time(step_end)]);
+    assert_eq!(
+        log.state.get_prune_limit(DAY_MS),
+        start.subtract_ms(DAY_MS - 5000)
+    );
+    assert_eq!(log.state.get_expiry_time(), start.add_ms(5000));
+    assert_eq!(log.state.get_prune_limit(1000), step_end.add_ms(4000));
+}
+
+#[test]
 fn long_timeout_extends_the_retention_of_no_later_job() {
     let mut scenario = Scenario::new();
     for (number, timeout_ms) in [(0, 60_000), (1, 3000)] {

@@ -143,6 +143,7 @@ fn describe_newest_format() -> String {
     let job = build_job(1, BankId(2), &[GroupId(3)], log.now.add_ms(3000), 4);
     let mut commands = vec![
         Command::Submit(log.build_submission(job)),
+        log.build_elapsed_time(log.now.subtract_ms(1)),
         Command::AddForwardingRule(ForwardingRule {
             target: ShardId(4),
             share_ppm: 250_000,

@@ -593,6 +593,9 @@ impl AddAssign for Account {
 pub struct Directory {
     /// Ledger time when the response was built. Agents derive deadlines from it.
     pub ledger_time: Timestamp,
+    /// At `ledger_time`. Holds expire by it.
+    #[serde(default)]
+    pub expiry_clock: bulwark_types::expiry_clock::ExpiryClock,
     /// The leader.
     pub leader: LeaderHint,
     /// Bit `i` is set if replica `i` is a caught-up voter. 0 until a new leader has asked its peers.

@@ -8,6 +8,7 @@ pub mod book;
 mod book_claim;
 pub mod borrower_id;
 pub mod config;
+pub mod expiry_clock;
 pub mod hold_table;
 pub mod ids;
 pub mod issued_key;

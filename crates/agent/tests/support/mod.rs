@@ -407,6 +407,7 @@ fn build_directory(ledger_time: Timestamp) -> BankResponse {
         min_slot_revision: 0,
         imports: Default::default(),
         ledger_time,
+        expiry_clock: Default::default(),
         leader: LEADER,
         voter_mask: 1,
         submissions: Default::default(),

@@ -174,6 +174,7 @@ mod tests {
     fn build_status(counters: Option<[u64; 3]>) -> ClusterStatus {
         let directory = counters.map(|[term, succeeded_count, overloaded_count]| Directory {
             ledger_time: Timestamp(0),
+            expiry_clock: Default::default(),
             leader: LeaderHint {
                 epoch: 0,
                 term,

@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     fn measure_error_ms(&mut self) -> Option<i64> {
-        Some(self.clock.read_time_ms(self.read_clocks())? as i64 - self.true_ms)
+        Some(self.clock.read_time(self.read_clocks())?.time_ms as i64 - self.true_ms)
     }
 
     fn receive_message(&mut self, index: ReplicaIndex, error_ms: i64) {
@@ -130,6 +130,41 @@ fn time_does_not_decrease_when_all_clocks_step_back() {
     fixture.clock.observe_time(applied_ms as u64);
     let error_ms = fixture.sample_clocks(&[-9000; 5]);
     assert_eq!(error_ms, Some(applied_ms - fixture.true_ms));
+}
+
+#[test]
+fn time_runs_on_after_wrong_clocks_are_corrected_and_then_meets_them() {
+    let mut fixture = Fixture::new();
+    let error_ms = fixture.sample_clocks(&[2000; 5]).unwrap();
+    (fixture.clock).observe_time((fixture.true_ms + error_ms) as u64);
+    for second in 0..2100 {
+        let error_ms = fixture.sample_clocks(&[0; 5]).unwrap();
+        let expected_ms = (2000 - second).max(0);
+        assert!(
+            (error_ms - expected_ms).abs() <= 3,
+            "{error_ms} at {second}"
+        );
+        let time = fixture.clock.read_time(fixture.read_clocks()).unwrap();
+        assert_eq!(time.lead_ms as i64, error_ms);
+        fixture.clock.observe_time(time.time_ms);
+        fixture.pause_process(999);
+    }
+}
+
+#[test]
+fn only_a_forward_step_ends_the_measured_interval() {
+    let mut fixture = Fixture::new();
+    let mut read_start = |pause_ms, error_ms| {
+        fixture.pause_process(pause_ms);
+        fixture.sample_clocks(&[error_ms; 5]);
+        fixture.sample_clocks(&[error_ms; 5]);
+        let time = fixture.clock.read_time(fixture.read_clocks()).unwrap();
+        time.steady_since_ms as i64 - START_MS
+    };
+    let first_start = read_start(0, 0);
+    assert_eq!(read_start(60_000, 0), first_start);
+    assert_eq!(read_start(0, 100), first_start);
+    assert!(read_start(0, 1000) >= 61_000);
 }
 
 #[test]

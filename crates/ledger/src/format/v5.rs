@@ -362,5 +362,5 @@ define_stored_types! {
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,
-    } defaults { loss_reports: Default::default(), kept_until: None };
+    } defaults { loss_reports: Default::default(), kept_until: None, expiry_clock: Default::default() };
 }

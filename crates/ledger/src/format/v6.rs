@@ -14,6 +14,8 @@ define_stored_types! {
     read_write;
 
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
+    struct ExpiryClock = bulwark_types::expiry_clock::ExpiryClock { time: u64, lead_ms: u64, gaps: Vec<(u64, u64)> };
+    struct MeasuredInterval = bulwark_types::expiry_clock::MeasuredInterval { start: u64, end: u64, lead_ms: u64 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };
 
     enum SiblingMode = sibling_register::SiblingMode { Attached, Detached, Fenced };
@@ -209,6 +211,7 @@ define_stored_types! {
         Import(page: ImportPage),
         AbandonImport { origin: u16, heir: u16 },
         WithdrawLostEntry(agent: AgentId),
+        RecordElapsedTime(interval: MeasuredInterval),
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -366,5 +369,6 @@ define_stored_types! {
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,
+        expiry_clock: ExpiryClock,
     };
 }

@@ -123,7 +123,11 @@ impl Ledger {
         term: u64,
         submissions: SubmissionCounts,
     ) -> Result<Directory, RequestError> {
-        let ledger_time = self.get_leader_time()?;
+        // The state's clock must not be newer than the interval.
+        let mut expiry_clock = self.shared.core.lock().state.get_expiry_clock();
+        let interval = self.measure_interval()?;
+        expiry_clock.add_interval(interval);
+        let ledger_time = interval.end;
         let leader = LeaderHint {
             epoch: self.config.identity.epoch,
             term,
@@ -136,6 +140,7 @@ impl Ledger {
         let core = self.shared.core.lock();
         Ok(Directory {
             ledger_time,
+            expiry_clock,
             leader,
             voter_mask: self.voter_mask.load(Ordering::Relaxed),
             submissions,

@@ -3,11 +3,11 @@
 use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::Role;
-use bulwark_types::time::Timestamp;
+use bulwark_types::{expiry_clock::MeasuredInterval, time::Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Ledger, RequestError};
-use crate::state::LEASE_TICK_INTERVAL_MS;
+use crate::{command::Command, state::LEASE_TICK_INTERVAL_MS};
 
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -89,6 +89,17 @@ impl Ledger {
         }
     }
 
+    /// Like [`Self::get_leader_time`], with the interval before it that this replica has measured.
+    pub(super) fn measure_interval(&self) -> Result<MeasuredInterval, RequestError> {
+        self.require_leadership()?;
+        let time = (self.replica.read_ledger_clock()).ok_or(RequestError::NotLeader)?;
+        Ok(MeasuredInterval {
+            start: Timestamp(time.steady_since_ms),
+            end: Timestamp(time.time_ms),
+            lead_ms: time.lead_ms,
+        })
+    }
+
     async fn enforce_retention(&self) -> Infallible {
         loop {
             sleep(PRUNE_INTERVAL).await;
@@ -99,8 +110,10 @@ impl Ledger {
     }
 
     async fn prune_entries(&self) -> Result<(), RequestError> {
-        // Deletion follows the time of the newest entry, and a shard without running groups has no others.
-        self.commit_current_time().await?;
+        self.commit_min_version().await?;
+        self.wait_for_leader_time().await?;
+        let interval = self.measure_interval()?;
+        (self.propose_command(Command::RecordElapsedTime(interval))).await?;
         self.commit_record().await?;
         let retention_seconds = self.get_settings().retention_seconds;
         let Some(retention_seconds) = retention_seconds.filter(|_| !self.is_sealed()) else {

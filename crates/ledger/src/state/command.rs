@@ -208,6 +208,8 @@ pub enum Command {
         /// Their bank sequence numbers.
         sequences: Vec<u64>,
     },
+    /// Advances the clock by which retention and holds end.
+    RecordElapsedTime(bulwark_types::expiry_clock::MeasuredInterval),
     /// Makes the history and the registers of a retired shard final, unless a decision is not.
     Seal,
     /// Adds the next page of a sealed shard.

@@ -42,6 +42,7 @@ use std::{
 use bulwark_consensus::AppliedEntry;
 use bulwark_messages::ledger_api::ShardTotals;
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     ids::{AgentId, BankId, FencingToken, GroupId, ShardId},
     record::{ClusterRecord, LoggedFacts},
     slot_table::ForwardingRule,
@@ -81,6 +82,9 @@ use crate::command::{Command, CommandResult};
 /// The longest interval between entries while a lease is live. The leader appends ticks to keep it.
 pub const LEASE_TICK_INTERVAL_MS: u64 = 100;
 
+/// An agent that was down for more elections cannot report a rollback before them. It is part of the stored format.
+const MAX_TERM_GAP_COUNT: usize = 16_384;
+
 /// The replicated state of one shard.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct LedgerState {
@@ -93,7 +97,7 @@ pub struct LedgerState {
     /// The start and the end of the newest outage or change of leader.
     pub(crate) suspended_at: Timestamp,
     pub(crate) resumed_at: Timestamp,
-    /// Each change of leader, from version 6 on.
+    /// The newest changes of leader, from version 6 on.
     pub(crate) term_gaps: Vec<TermGap>,
     /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`] without an agent.
     pub(crate) lost_since: Option<Timestamp>,
@@ -139,6 +143,8 @@ pub struct LedgerState {
     pub(crate) record: Option<Arc<LoggedRecord>>,
     pub(crate) imports: Imports,
     pub(crate) is_sealed: bool,
+    /// As of the last [`Command::RecordElapsedTime`], from version 7 on.
+    pub(crate) expiry_clock: ExpiryClock,
 }
 
 /// A change that the state's owner acts on.
@@ -178,6 +184,10 @@ impl LedgerState {
                 start: self.time,
                 end: Timestamp(entry.time_ms),
             });
+            if self.parameters.version >= 7 {
+                let excess_count = self.term_gaps.len().saturating_sub(MAX_TERM_GAP_COUNT);
+                self.term_gaps.drain(..excess_count);
+            }
         }
         self.index = entry.index;
         self.time = Timestamp(entry.time_ms);
@@ -447,6 +457,10 @@ impl LedgerState {
                 (rules.into_iter()).for_each(|rule| self.add_forwarding_rule(rule));
                 CommandResult::Done
             }
+            Command::RecordElapsedTime(interval) => {
+                self.expiry_clock.add_interval(interval);
+                CommandResult::Done
+            }
             Command::SetSettings(_) => CommandResult::Done,
             Command::SetRecord(record) => {
                 self.set_record(record);
@@ -456,6 +470,9 @@ impl LedgerState {
                 // The version can have risen since the leader chose `parameters`.
                 if self.parameters.version >= 5 {
                     parameters.version = parameters.version.max(self.parameters.version);
+                }
+                if self.parameters.version < 7 && parameters.version >= 7 {
+                    self.expiry_clock = ExpiryClock::new(self.time);
                 }
                 self.parameters = parameters;
                 CommandResult::Done

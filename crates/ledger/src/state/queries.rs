@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals};
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     ids::{BankId, FencingToken, GroupId, PublicKey},
     sibling_register::SiblingRegister,
     time::Timestamp,
@@ -94,9 +95,22 @@ impl LedgerState {
         self.first_sequence..self.next_sequence
     }
 
+    /// Returns the clock by which retention and holds end. Before version 7, all ledger time counts as elapsed.
+    pub fn get_expiry_clock(&self) -> ExpiryClock {
+        match self.parameters.version {
+            ..7 => ExpiryClock::new(self.time),
+            _ => self.expiry_clock.clone(),
+        }
+    }
+
     /// Returns the time before which entries are older than `retention_ms`.
     pub fn get_prune_limit(&self, retention_ms: u64) -> Timestamp {
-        self.time.subtract_ms(retention_ms)
+        self.get_expiry_clock().find_time_before(retention_ms)
+    }
+
+    /// Returns the time by which the entries of holds are deleted.
+    pub fn get_expiry_time(&self) -> Timestamp {
+        self.get_expiry_clock().get_deletion_time()
     }
 
     /// Returns the bank sequence numbers of the retained terminal entries of `bank`.
