@@ -341,7 +341,13 @@ async fn a_recovery_that_loses_the_second_job_of_a_key_gives_the_key_to_the_firs
     machine.network = Arc::new(Sender(Some(leader.shared)));
     machine.fetch_missing_entries(0..2, 0).await.unwrap();
     let epoch_start = AppliedEntry {
-        commands: vec![Command::StartEpoch { recovery_id: 7 }.encode()],
+        commands: vec![
+            Command::StartEpoch {
+                recovery_id: 7,
+                keeps_live_jobs: false,
+            }
+            .encode(),
+        ],
         ..log_entries[2].clone()
     };
     machine.apply(epoch_start).await.unwrap();
