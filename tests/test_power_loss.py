@@ -1,4 +1,4 @@
-"""A power loss of all processes, which drops each write, creation and rename that was not synced."""
+"""A power loss of all processes, which drops each unsynced write, creation and rename."""
 
 import os
 import re
