@@ -38,6 +38,8 @@ pub(crate) struct ClaimStore {
     unconfirmed_closure_ids: BTreeSet<ClaimId>,
     /// The claims whose outcomes this process has taken to the siblings.
     published_ids: BTreeSet<ClaimId>,
+    /// The claims whose last change another agent can lack.
+    uncommitted_ids: BTreeSet<ClaimId>,
 }
 
 impl ClaimStore {
@@ -100,6 +102,7 @@ impl ClaimStore {
         let claim = self.claims.remove(&id).expect("an index has the claim");
         self.set_indexed(&claim, false);
         self.published_ids.remove(&id);
+        self.uncommitted_ids.remove(&id);
     }
 
     pub fn remove_ended_claims(&mut self, time: Timestamp) {
@@ -115,6 +118,34 @@ impl ClaimStore {
     pub fn mark_published(&mut self, id: ClaimId) {
         if self.claims.contains_key(&id) {
             self.published_ids.insert(id);
+        }
+    }
+
+    /// Records that `claim`, which has just been merged, may have reached no other agent.
+    pub fn mark_uncommitted(&mut self, claim: &Claim) {
+        if claim.is_changed() {
+            self.uncommitted_ids.insert(claim.id);
+        }
+    }
+
+    pub fn mark_committed(&mut self, claim: &Claim) {
+        if !(self.get_claim(claim.id)).is_some_and(|known| known.is_later_than(claim)) {
+            self.uncommitted_ids.remove(&claim.id);
+        }
+    }
+
+    /// Lists the uncommitted claims of `hold_id`, or of all holds.
+    pub fn list_uncommitted_claims(&self, hold_id: Option<&str>) -> Vec<Arc<Claim>> {
+        match hold_id {
+            None => Vec::from_iter(
+                self.uncommitted_ids
+                    .iter()
+                    .map(|id| self.claims[id].clone()),
+            ),
+            Some(hold_id) => (self.list_hold_claims(hold_id))
+                .filter(|claim| self.uncommitted_ids.contains(&claim.id))
+                .cloned()
+                .collect(),
         }
     }
 

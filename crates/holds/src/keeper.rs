@@ -3,6 +3,7 @@
 mod catch_up;
 mod changes;
 mod closures;
+mod commits;
 mod maintenance;
 mod outcomes;
 mod replication;
@@ -112,6 +113,9 @@ impl State {
         let former_copy_shard = (self.store.get_claim(claim.id)).map(|known| known.copy_shard);
         if !self.store.merge_claim(claim) {
             return;
+        }
+        if self.membership.get_epoch().is_some() {
+            self.store.mark_uncommitted(claim);
         }
         let claim = self.store.get_claim(claim.id).expect("it has been merged");
         self.unwritten_claims.push(claim.clone());
@@ -238,6 +242,7 @@ impl HoldKeeper {
             self.restore_shards_forever(host),
             self.settle_claims_forever(host),
             self.close_claims_forever(host),
+            self.commit_changes_forever(host),
         );
     }
 

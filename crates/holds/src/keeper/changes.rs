@@ -9,14 +9,13 @@
 
 use std::sync::Arc;
 
-use bulwark_types::{hold_table::MAX_WRITTEN_ENTRY_COUNT, time::Timestamp, wire};
+use bulwark_types::{time::Timestamp, wire};
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{HoldError, HoldKeeper, State, replication::SiblingMessage};
 use crate::{
-    cipher::build_entry,
     claim::{Claim, ClaimState, Closure, Funding, Hold, compute_revision},
     host::Host,
     timing::{REPLICATION_TIMEOUT, RETRY_DELAY},
@@ -179,13 +178,12 @@ impl HoldKeeper {
             (epoch, claims)
         };
         drop(attempt);
-        self.commit_changes(host, &claims).await?;
-        // A sibling that has fenced this agent only after a shard has stored the change has read it.
-        // Otherwise the outcome is unknown, and no second attempt may report that nothing has changed.
-        match self.state.lock().get_epoch() == Some(epoch) {
-            true => Ok(Some(claims)),
-            false => Err(HoldError::CatchingUp),
+        if claims.is_empty() {
+            return Err(HoldError::NotFound);
         }
+        // After an error the outcome is unknown, so no second attempt may report that nothing has changed.
+        self.confirm_changes(host, &claims, epoch).await?;
+        Ok(Some(claims))
     }
 
     async fn change_hold(
@@ -197,36 +195,20 @@ impl HoldKeeper {
         let deadline = Instant::now() + 2 * REPLICATION_TIMEOUT;
         while Instant::now() < deadline {
             let started_at = Instant::now();
-            if let Some(claims) = self.attempt_change(host, hold_id, &decide).await? {
-                return Ok(claims);
+            match self.attempt_change(host, hold_id, &decide).await {
+                Ok(None) => {}
+                Ok(Some(claims)) => return Ok(claims),
+                Err(error @ (HoldError::NotFound | HoldError::Funded | HoldError::Changed)) => {
+                    self.commit_known_changes(host, Some(hold_id)).await?;
+                    return Err(error);
+                }
+                Err(error) => return Err(error),
             }
             // Of agents that have aborted each other's attempts, the one with the lowest index goes first.
             let delay = started_at.elapsed() * self.agent_index.into();
             sleep(delay.min(REPLICATION_TIMEOUT) + RETRY_DELAY).await;
         }
         Err(HoldError::Contended)
-    }
-
-    /// Returns once `claims` outlast any disk, and every later vote has them.
-    pub(super) async fn commit_changes(
-        &self,
-        host: &impl Host,
-        claims: &[Arc<Claim>],
-    ) -> Result<(), HoldError> {
-        if claims.is_empty() {
-            return Err(HoldError::NotFound);
-        }
-        self.changes.notify_waiters();
-        for claims in claims.chunks(MAX_WRITTEN_ENTRY_COUNT) {
-            let secret = host.get_secret();
-            let entries = Vec::from_iter(
-                (claims.iter()).map(|claim| build_entry(&secret, claim, &mut host.create_rng())),
-            );
-            // A join that this shard has yet to see reads the entries. Every other one is now known.
-            self.write_to_shards(host, entries).await?;
-            self.replicate_claims(host, claims).await?;
-        }
-        Ok(())
     }
 
     /// Returns once no outcome and no expiry that would change the funding of `hold_id` is outstanding.

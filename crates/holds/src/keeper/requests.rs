@@ -87,12 +87,16 @@ impl HoldKeeper {
             version: 0,
             state: ClaimState::Submitted,
         });
-        {
+        let is_funded = {
             let state = &mut *self.state.lock();
-            if state.has_funded_claim(&claim.hold_id) {
-                return Err(HoldError::Funded);
+            let is_funded = state.has_funded_claim(&claim.hold_id);
+            if !is_funded {
+                state.merge_claim(&claim);
             }
-            state.merge_claim(&claim);
+            is_funded
+        };
+        if is_funded {
+            return Err(self.confirm_funding(host, &claim.hold_id).await);
         }
         match self.store_claim(host, claim.clone()).await {
             Ok((claim, covered_epochs)) => {
@@ -106,12 +110,24 @@ impl HoldKeeper {
             }
             Err(HoldError::Funded) => {
                 self.release_refused_claim(host, claim.id).await?;
-                Err(HoldError::Funded)
+                Err(self.confirm_funding(host, &claim.hold_id).await)
             }
             Err(error) => {
                 self.withdraw_claim(host, claim.id).await;
                 Err(error)
             }
+        }
+    }
+
+    /// Returns the error for a new claim of `hold_id`, which this agent has as funded.
+    async fn confirm_funding(&self, host: &impl Host, hold_id: &str) -> HoldError {
+        let read = self.read_committed(host, Some(hold_id), |state, _| {
+            state.has_funded_claim(hold_id)
+        });
+        match read.await {
+            Ok(true) => HoldError::Funded,
+            Ok(false) => HoldError::Contended,
+            Err(error) => error,
         }
     }
 
@@ -252,6 +268,24 @@ impl HoldKeeper {
         self.wait_for_catch_up(read_timed_state).await
     }
 
+    /// Like [`Self::read_linearizably`], once the changes of `hold_id`, or of all holds, in that state are committed.
+    async fn read_committed<T>(
+        &self,
+        host: &impl Host,
+        hold_id: Option<&str>,
+        mut read_state: impl FnMut(&mut State, Timestamp) -> T,
+    ) -> Result<T, HoldError> {
+        let read = self.read_linearizably(host, |state, time| {
+            (read_state(state, time), state.get_epoch())
+        });
+        let (output, epoch) = read.await?;
+        self.commit_known_changes(host, hold_id).await?;
+        // A join can have replaced a change with that of a sibling.
+        (self.state.lock().get_epoch() == epoch)
+            .then_some(output)
+            .ok_or(HoldError::CatchingUp)
+    }
+
     /// Returns the first `max_count` active holds whose IDs follow `after`.
     pub async fn list_holds(
         &self,
@@ -259,7 +293,7 @@ impl HoldKeeper {
         after: &str,
         max_count: usize,
     ) -> Result<Vec<Hold>, HoldError> {
-        self.read_linearizably(host, |state, time| {
+        self.read_committed(host, None, |state, time| {
             let holds = (state.store.list_holds(after, time)).filter(|hold| hold.id != after);
             holds.take(max_count).collect()
         })
@@ -268,8 +302,9 @@ impl HoldKeeper {
 
     /// Returns the active hold with `hold_id`.
     pub async fn get_hold(&self, host: &impl Host, hold_id: &str) -> Result<Hold, HoldError> {
-        let claims =
-            self.read_linearizably(host, |state, _| state.list_active_claims(host, hold_id));
+        let claims = self.read_committed(host, Some(hold_id), |state, _| {
+            state.list_active_claims(host, hold_id)
+        });
         Hold::from_claims(claims.await?).ok_or(HoldError::NotFound)
     }
 }

@@ -1,10 +1,13 @@
 //! Each funding, deletion and booking applies only to the state that it was meant for.
 
+use std::time::Duration;
+
 use bulwark_holds::{
     HoldError,
     JobOutcome::{Approved, Declined},
 };
 use futures::future::join;
+use tokio::time::timeout;
 
 use crate::support::*;
 
@@ -233,6 +236,40 @@ fn closure_is_stored_until_a_week_after_every_agent_and_shard_has_it() {
                     assert_eq!(world.get_process(index).count_cents(0).await, Some(0));
                 }
             }
+        })
+    }
+}
+
+#[test]
+fn change_that_one_agent_has_shown_is_at_every_agent() {
+    for (timeout_ms, is_funding) in (0..100).zip([false, true].into_iter().cycle()) {
+        run_world(0, 3, 1, async |world| {
+            let first = world.get_process(0);
+            first.run_check(build_request("h-1", 700), Approved).await;
+            // The desk disconnects.
+            let change = async {
+                match is_funding {
+                    true => first.fund_hold(None, None).await.map(drop),
+                    false => first.delete_hold(false, None).await,
+                }
+            };
+            timeout(Duration::from_millis(timeout_ms), change)
+                .await
+                .ok();
+            let mut states = Vec::new();
+            for process in [0, 1, 2].map(|index| world.get_process(index)) {
+                states.push(
+                    process
+                        .keeper
+                        .get_hold(&process, "h-1")
+                        .await
+                        .map(|hold| hold.state),
+                );
+            }
+            assert!(
+                states.iter().all(|state| *state == states[0]),
+                "{timeout_ms}: {states:?}"
+            );
         })
     }
 }

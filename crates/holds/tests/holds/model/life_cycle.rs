@@ -7,11 +7,12 @@
 use std::{
     cell::RefCell,
     rc::{Rc, Weak},
+    time::Duration,
 };
 
 use bulwark_holds::{HoldError, HoldKeeper, HoldState, JobOutcome};
 use bulwark_types::{borrower_id::PositionQuery, ids::JobId, time::Timestamp};
-use tokio::task::spawn_local;
+use tokio::{task::spawn_local, time::timeout};
 
 use super::{Model, STEP_COUNT, read_seeds};
 use crate::support::*;
@@ -299,9 +300,11 @@ impl LifeCycle {
                 }
             });
         }
-        let result = self
-            .send_change(&process, hold_index, &mut kind, revision.as_deref())
-            .await;
+        let timeout_ms = [world.draw_below(100) as u64, HOUR_MS][world.draw_below(4).min(1)];
+        let change = self.send_change(&process, hold_index, &mut kind, revision.as_deref());
+        let Ok(result) = timeout(Duration::from_millis(timeout_ms), change).await else {
+            return self.read_hold(process, hold_index).await;
+        };
         if matches!(
             result,
             Ok(()) | Err(HoldError::NotFound | HoldError::Funded | HoldError::Changed)
@@ -311,6 +314,25 @@ impl LifeCycle {
                 &mut self.history.borrow_mut().changes[index],
             );
             (change.kind, change.ended_at, change.result) = (kind, ended_at, Some(result));
+        }
+    }
+
+    /// A read that shows a funding confirms it.
+    async fn read_hold(self, process: Process, hold_index: usize) {
+        let (started_at, id) = (self.model.take_tick(), hold_index.to_string());
+        if let Ok(hold) = process.keeper.get_hold(&process, &id).await
+            && matches!(hold.state, HoldState::Funded(_))
+            && hold.job_ids.len() == 1
+        {
+            let change = Change {
+                hold_index,
+                kind: ChangeKind::Funding(hold.job_ids),
+                started_at,
+                read_at: NO_TICK,
+                ended_at: self.model.take_tick(),
+                result: Some(Ok(())),
+            };
+            self.history.borrow_mut().changes.push(change);
         }
     }
 
