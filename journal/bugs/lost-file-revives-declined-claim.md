@@ -6,7 +6,7 @@ CLAIM19, found by an independent model tester. The design is in [the order of a 
 
 **Cause.** A join read only the shards, which store no outcome.
 
-**Fix.** After each join of any agent, an agent asks its siblings for the outcomes that it lacks.
+**Fix.** After each join of any agent, an agent asks its siblings for the outcomes that it lacks, until they answer. That also covers an agent that was added, or stopped for longer than the retention.
 
 **Test.** `agent_without_its_file_gets_a_removed_jobs_decline_from_its_sibling`.
 

@@ -6,8 +6,8 @@ CLAIM13, found by an independent model tester. The design is in [the order of a 
 
 **Cause.** A CSV book trims its cells, and the funding was compared as it was.
 
-**Fix.** The lookup tries the ID with and without its outer spaces, which also books the holds that are stored already.
+**Fix.** IDs that differ only in outer spaces share the hash by which a funded loan is looked up. That also books stored holds, and a padded `varchar` of PostgreSQL, which another tester found after a first fix that trimmed only the funding. Their keys still differ, or a change of one such row would replace the other.
 
-**Test.** `funded_loan_needs_one_of_its_borrowers_and_no_outer_spaces`.
+**Test.** `funded_loan_needs_one_of_its_borrowers_and_no_outer_spaces`, `loan_id_with_outer_spaces_is_found_and_replaced_by_itself`.
 
 **Cost.** None.

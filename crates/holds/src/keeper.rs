@@ -104,6 +104,8 @@ struct State {
     abandoned_histories: BTreeSet<IncompleteHistory>,
     /// The shards with entries under a lost root secret, and a ledger time that follows those.
     unreadable_shards: BTreeMap<ShardId, Timestamp>,
+    /// The siblings that may have an outcome that this agent lacks.
+    unasked_siblings: BTreeSet<u8>,
     /// By the hold's ID.
     attempts: BTreeMap<String, Attempts>,
 }
@@ -215,6 +217,7 @@ impl HoldKeeper {
             restoration_error: None,
             abandoned_histories: BTreeSet::new(),
             unreadable_shards: BTreeMap::new(),
+            unasked_siblings: BTreeSet::new(),
             attempts: BTreeMap::new(),
         };
         Self {
@@ -241,6 +244,7 @@ impl HoldKeeper {
             self.resume_forever(host),
             self.restore_shards_forever(host),
             self.settle_claims_forever(host),
+            self.fetch_sibling_outcomes_forever(host),
             self.close_claims_forever(host),
             self.commit_changes_forever(host),
         );

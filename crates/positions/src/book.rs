@@ -178,17 +178,9 @@ impl Book {
         )
     }
 
-    /// Returns whether the book has `loan_id` with a positive balance that counts for all its holders.
-    pub fn has_loan_with_balance(&self, loan_id: &str) -> bool {
-        let holdings = self.find_holdings(LoanKey::new(loan_id));
-        self.has_unique_loan_ids()
-            && holdings.iter().all(Holding::is_attributed)
-            && sum_holdings(holdings, self.amount_rules, true, |_| true)
-                .is_some_and(|position| position.is_usable() && position.get_amounts()[0] > 0)
-    }
-
-    /// Returns whether one of `borrower_ids` holds `loan_id`, or the present schemes refuse all of them.
-    pub(crate) fn has_holder(&self, loan_id: &str, borrower_ids: &[String]) -> bool {
+    /// Returns whether the book has `loan_id`, with any outer spaces, and with a positive balance that counts for
+    /// all its holders. One of them must be in `borrower_ids`, unless the schemes accept none of those.
+    pub fn has_loan_with_balance(&self, loan_id: &str, borrower_ids: &[String]) -> bool {
         let keys = Vec::from_iter(
             (borrower_ids.iter()).filter_map(|id| self.rules.id_schemes.parse_cell(id).ok()),
         );
@@ -196,11 +188,16 @@ impl Book {
             (keys.iter())
                 .any(|key| *key == holding.borrower || key.is_confusable_with(&holding.borrower))
         };
-        keys.is_empty()
-            || self
-                .find_holdings(LoanKey::new(loan_id))
-                .iter()
-                .any(is_listed)
+        let is_booked = |holdings: &[Holding]| {
+            (keys.is_empty() || holdings.iter().any(is_listed))
+                && holdings.iter().all(Holding::is_attributed)
+                && sum_holdings(holdings, self.amount_rules, true, |_| true)
+                    .is_some_and(|position| position.is_usable() && position.get_amounts()[0] > 0)
+        };
+        let hash = LoanKey::new(loan_id).get_hash();
+        let holdings = (self.holdings.get_partition(hash))
+            .find_entries(hash, hash, |holding| holding.loan.get_hash());
+        self.has_unique_loan_ids() && holdings.chunk_by(|a, b| a.loan == b.loan).any(is_booked)
     }
 
     /// Replaces the rows of `loan_id` with `rows`, which are all its current ones. Without any, the loan is

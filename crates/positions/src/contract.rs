@@ -96,9 +96,16 @@ pub struct LoanKey {
 }
 
 impl LoanKey {
-    /// Returns the key of `loan_id`.
+    /// Returns the key of `loan_id`. IDs that differ only in their outer spaces are separate rows of a
+    /// database, so they have separate keys, with one [`Self::get_hash`].
     pub fn new(loan_id: &str) -> Self {
-        Self::from_bytes(loan_id.as_bytes())
+        let (suffix, trimmed) = (loan_id.trim_start_matches(' '), loan_id.trim_matches(' '));
+        let padding = ((loan_id.len() - suffix.len()) << 8) ^ (suffix.len() - trimmed.len());
+        let Self { high, low } = Self::from_bytes(trimmed.as_bytes());
+        Self {
+            high,
+            low: low ^ padding as u16,
+        }
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {

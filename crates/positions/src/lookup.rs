@@ -19,7 +19,7 @@ pub struct LookupRequest<'a> {
 /// A loan that the bank has paid out.
 #[derive(Clone, Copy)]
 pub struct FundedLoan<'a> {
-    /// Compared byte by byte with the book's, also without its outer spaces.
+    /// Compared byte by byte with the book's, apart from outer spaces.
     pub loan_id: &'a str,
     /// A loan that none of these borrowers holds is another one.
     pub borrower_ids: &'a [String],
@@ -50,12 +50,8 @@ impl LookupRequest<'_> {
     ) -> Lookup {
         let as_of = version.map(|version| version.as_of).or(followed_as_of);
         let is_booked = |loan: &FundedLoan| {
-            // A file's cells are trimmed, and a database's are not.
-            let mut loan_ids = [loan.loan_id, loan.loan_id.trim_ascii()].into_iter();
             as_of.is_none_or(|as_of| as_of >= loan.funded_at)
-                && loan_ids.any(|id| {
-                    book.has_loan_with_balance(id) && book.has_holder(id, loan.borrower_ids)
-                })
+                && book.has_loan_with_balance(loan.loan_id, loan.borrower_ids)
         };
         Lookup {
             positions: Vec::from_iter(

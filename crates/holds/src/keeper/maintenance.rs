@@ -8,13 +8,13 @@ use bulwark_types::{
     wire,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{HoldKeeper, replication::SiblingMessage};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
-    timing::{FENCE_TIMEOUT, LOOKUP_INTERVAL},
+    timing::{FENCE_TIMEOUT, LOOKUP_INTERVAL, SYNC_INTERVAL},
 };
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 128;
@@ -43,13 +43,16 @@ impl HoldKeeper {
         Ok(())
     }
 
-    /// Asks the siblings for the outcomes that this agent could not read from a shard.
+    /// Asks the siblings that have not answered since the last join for the outcomes that this agent lacks.
     async fn fetch_sibling_outcomes(&self, host: &impl Host) {
         let (ids, siblings) = {
             let state = self.state.lock();
+            if state.unasked_siblings.is_empty() {
+                return;
+            }
             let claims = (state.store.list_claims())
                 .filter(|claim| claim.is_unsettled() || claim.state == ClaimState::Unknown);
-            let siblings = Vec::from_iter(state.membership.list_siblings());
+            let siblings = state.unasked_siblings.clone();
             (Vec::from_iter(claims.map(|claim| claim.id)), siblings)
         };
         let fetch_outcomes = async |index| {
@@ -58,6 +61,7 @@ impl HoldKeeper {
                     host.call_sibling(index, wire::encode(&SiblingMessage::Get(ids.to_vec())));
                 self.merge_reply(&timeout(FENCE_TIMEOUT, call).await.ok()??)?;
             }
+            self.state.lock().unasked_siblings.remove(&index);
             Some(())
         };
         let mut fetches = Vec::new();
@@ -92,6 +96,13 @@ impl HoldKeeper {
         while lookups.next().await.is_some() {}
     }
 
+    pub(super) async fn fetch_sibling_outcomes_forever(&self, host: &impl Host) {
+        loop {
+            sleep(SYNC_INTERVAL).await;
+            self.fetch_sibling_outcomes(host).await;
+        }
+    }
+
     pub(super) async fn settle_claims_forever(&self, host: &impl Host) {
         let (mut seen_ids, mut seen_epochs) = (BTreeSet::new(), AgentEpochs::default());
         loop {
@@ -112,6 +123,9 @@ impl HoldKeeper {
             // An agent that has joined can have the outcome of a job that retention has removed.
             let epochs = self.state.lock().membership.get_known_epochs();
             if std::mem::replace(&mut seen_epochs, epochs) != epochs || new_epoch.is_some() {
+                self.update_state(|state| {
+                    state.unasked_siblings = state.membership.list_siblings().collect()
+                });
                 self.fetch_sibling_outcomes(host).await;
             }
             self.update_state(|state| state.settled_epoch = new_epoch.or(state.settled_epoch));

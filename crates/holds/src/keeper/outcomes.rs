@@ -1,13 +1,13 @@
 //! Ends a claim with its submission or its job, at every agent that can vote.
 //!
-//! Invariant: a desk learns of a refusal or an outcome only once each sibling has it or is fenced, or
-//! [`REPLICATION_TIMEOUT`] has passed. An approval takes the same steps as a decline, so that neither a fence nor
+//! Invariant: a desk learns of a refusal or an outcome only once this agent's file has it, and each sibling has it or is
+//! fenced, or [`REPLICATION_TIMEOUT`] has passed. An approval takes the same steps as a decline, so that neither a fence nor
 //! a delay tells the replicas the verdict.
 
 use std::sync::Arc;
 
 use bulwark_types::{hold_table::MAX_WRITTEN_ENTRY_COUNT, ids::JobId};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::timeout;
 
 use super::{HoldError, HoldKeeper, State};
@@ -119,7 +119,19 @@ impl HoldKeeper {
         }
         self.merge_claims(&claims);
         // While a shard is down, no sibling can be fenced. One that reaches the job's shard reads it meanwhile.
-        drop(timeout(REPLICATION_TIMEOUT, self.publish_claims(host, &claims)).await);
+        let write = async {
+            // The job can be gone or unreachable after a restart. A failing disk must not delay every result.
+            if self.state.lock().write_error.is_none() {
+                self.sync_file().await;
+            }
+        };
+        drop(
+            timeout(
+                REPLICATION_TIMEOUT,
+                join(write, self.publish_claims(host, &claims)),
+            )
+            .await,
+        );
         let store = &mut self.state.lock().store;
         (claims.iter()).for_each(|claim| store.mark_published(claim.id));
     }

@@ -257,7 +257,7 @@ fn refusal_that_a_sibling_can_lack_is_an_error() {
 
 #[test]
 fn agent_without_its_file_gets_a_removed_jobs_decline_from_its_sibling() {
-    for is_sibling_late in [false, true] {
+    for fault in ["none", "crash", "cut"] {
         run_world(0, 2, 1, async |world| {
             world
                 .get_process(0)
@@ -266,13 +266,31 @@ fn agent_without_its_file_gets_a_removed_jobs_decline_from_its_sibling() {
             sleep_ms(10_000).await;
             world.shards.borrow_mut()[0].jobs.clear();
             world.replace_file(0, Vec::new());
-            if is_sibling_late {
+            if fault == "crash" {
                 world.crash_agent(1);
                 sleep_ms(5000).await;
                 world.restart_agent(1);
+                sleep_ms(2000).await;
+            } else if fault == "cut" {
+                cut_agents(world);
+                sleep_ms(5000).await;
+                world.cut_links.borrow_mut().clear();
                 sleep_ms(2000).await;
             }
             assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
         })
     }
+}
+
+#[test]
+fn outcome_that_was_shown_outlasts_a_restart_and_its_job() {
+    run_world(0, 1, 1, async |world| {
+        world
+            .get_process(0)
+            .run_check(build_request("h-1", 700), Declined)
+            .await;
+        world.shards.borrow_mut()[0].jobs.clear();
+        world.restart_agent(0);
+        assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+    })
 }

@@ -234,7 +234,7 @@ fn unattributed_debt_is_admitted_up_to_the_limit() {
     let mut book = build_book(&rules, &rows[..2]).unwrap();
     assert_eq!(book.get_statistics().unattributed_loan_ids, ["L1"]);
     assert_eq!(get_amounts(&book, &["0001"]), Some([60, 0, 1]));
-    assert!(!book.has_loan_with_balance("L1"));
+    assert!(!book.has_loan_with_balance("L1", &[]));
     assert!(book.replace_loan("L2", &rows[2..]).is_err());
     book.replace_loan("L1", &[]).unwrap();
     book.replace_loan("L2", &rows[2..]).unwrap();
@@ -350,7 +350,7 @@ fn changed_book_equals_its_model_and_a_rebuilt_book() {
                         .iter()
                         .all(|cents| cents.as_ref().is_some_and(is_in_range))
             });
-            assert_eq!(book.has_loan_with_balance(loan_id), expected);
+            assert_eq!(book.has_loan_with_balance(loan_id, &[]), expected);
         }
 
         let loans = Vec::from_iter(model.values().filter_map(|rows| rows.first().copied()));
@@ -428,4 +428,17 @@ fn id_that_a_numeric_type_has_changed_hides_no_debt() {
             );
         }
     }
+}
+
+#[test]
+fn loan_id_with_outer_spaces_is_found_and_replaced_by_itself() {
+    let rules = build_rules();
+    let rows = [
+        build_row(" L1  ", &["0001"], [60, 0, 1]),
+        build_row("L1 ", &["0002"], [40, 0, 1]),
+    ];
+    let mut book = build_book(&rules, &rows).unwrap();
+    book.replace_loan("L1 ", &[]).unwrap();
+    let has_loan = |id: &str| book.has_loan_with_balance("L1", &[id.into()]);
+    assert_eq!(["0001", "0002"].map(has_loan), [true, false]);
 }
