@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
-use bulwark_node::{AgentTable, convert_toml};
+use bulwark_node::{AgentTable, ConfigFile, FaultReport, convert_toml, list_toml_strings};
 use bulwark_types::ids::{Digest, compute_sha256};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -133,18 +133,30 @@ impl Credentials {
         Ok(Arc::new(Self(Secrets::new(config)?.into())))
     }
 
-    /// Takes the secrets of each new `[agent]` table, unless it is invalid.
-    pub async fn follow_table(self: Arc<Self>, mut table: watch::Receiver<Arc<AgentTable>>) {
-        while table.changed().await.is_ok() {
-            match parse_agent_table(&table.borrow_and_update())
-                .and_then(|config| Secrets::new(&config))
-            {
-                Ok(secrets) => *self.0.write() = secrets,
-                Err(error) => {
-                    tracing::error!(error = format!("{error:#}"), "ignored a changed file")
-                }
-            }
+    /// Applies each new `text` of the configuration file, and reports an invalid one.
+    pub async fn follow_file(
+        self: Arc<Self>,
+        mut text: watch::Receiver<Arc<String>>,
+        report: FaultReport,
+    ) {
+        while text.changed().await.is_ok() {
+            let result = self.apply_text(&text.borrow_and_update());
+            report.set_cause(result.err().map(|error| format!("{error:#}")));
         }
+    }
+
+    /// Takes the secrets in `text`. An invalid text adds none, and still revokes the tokens that it lacks.
+    fn apply_text(&self, text: &str) -> anyhow::Result<()> {
+        let parse_secrets =
+            || Secrets::new(&parse_agent_table(&ConfigFile::parse_agent_table(text)?)?);
+        let secrets = parse_secrets().inspect_err(|_| {
+            let strings = Zeroizing::new(list_toml_strings(text));
+            let digests =
+                Vec::from_iter(strings.iter().map(|text| compute_sha256(text.as_bytes())));
+            (self.0.write().callers).retain(|(digest, _)| digests.contains(digest));
+        })?;
+        *self.0.write() = secrets;
+        Ok(())
     }
 
     pub fn find_caller(&self, token: &str) -> Option<Arc<Caller>> {
@@ -171,6 +183,35 @@ impl Credentials {
 mod tests {
     use super::*;
     use crate::config::PositionSourceConfig;
+
+    #[test]
+    fn invalid_file_revokes_the_tokens_that_it_lacks_and_no_others() {
+        let (address, former_token) = (([127, 0, 0, 1], 0).into(), "the-former-api-token");
+        let config = AgentConfig {
+            previous_api_token: Some(former_token.to_owned().into()),
+            ..AgentConfig::generate(address, PositionSourceConfig::None {}, &mut rand::rng())
+        };
+        let table =
+            toml::Table::from_iter([("agent".into(), toml::Value::try_from(&config).unwrap())]);
+        let text = (table.to_string()).replace("previous_api_token", "# previous_api_token");
+        let entry =
+            "[[agent.tokens]]\nname = 'loan desk'\ntoken = 'the-new-desk-token'\nscopes = []\n";
+        for text in [
+            format!("{text}{entry}"),
+            format!("name = \"unclosed\n{text}"),
+            text.replace("[agent]", "[agent"),
+        ] {
+            let credentials = Credentials::new(&config).unwrap();
+            assert!(credentials.apply_text(&text).is_err());
+            let tokens = [
+                config.api_token.expose(),
+                former_token,
+                "the-new-desk-token",
+            ];
+            let results = tokens.map(|token| credentials.find_caller(token).is_some());
+            assert_eq!(results, [true, false, false], "{text}");
+        }
+    }
 
     #[test]
     fn signature_matches_the_standard_webhooks_test_vector() {

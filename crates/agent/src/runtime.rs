@@ -57,11 +57,11 @@ pub fn check_config(file: &bulwark_node::ConfigFile) -> anyhow::Result<()> {
 }
 
 /// Runs the agent of `context` until its shutdown.
-pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let NodeId::Agent(id) = context.config.node else {
         bail!("{} is not a bank", context.config.node);
     };
-    let config = parse_agent_table(&context.agent_table.borrow_and_update())?;
+    let config = parse_agent_table(&context.agent_table)?;
     let credentials = Credentials::new(&config)?;
     let base_directory = &context.config_directory;
     let webhook_setting = config.get_webhook_setting()?;
@@ -74,7 +74,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let future_books = read_future_books(&context.config.data_directory);
     let agent = Arc::new(Agent::new(id, &context, contributor, future_books));
     let router = build_router(agent.clone(), credentials.clone());
-    let server = Server::bind(&config, base_directory)?;
+    let server = Server::bind(&config, base_directory, &context.readiness)?;
 
     let mut background_tasks = JoinSet::new();
     let stop_serving = CancellationToken::new();
@@ -87,7 +87,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         let data_directory = &context.config.data_directory;
         background_tasks.spawn(restore_pause(&agent.callback_holds, data_directory, url));
     }
-    background_tasks.spawn(credentials.follow_table(context.agent_table));
+    background_tasks.spawn(credentials.follow_file(
+        context.config_text,
+        context.readiness.build_report("configuration"),
+    ));
     background_tasks.spawn(keep_holds_forever(agent.clone()));
     background_tasks.spawn(share_budget_forever(
         agent.clone(),

@@ -4,8 +4,8 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Context;
 use bulwark_node::{
-    export_certificate_expiry, read_certificates, read_private_key, read_trusted_certificates,
-    reload_on_change,
+    Readiness, export_certificate_expiry, read_certificates, read_private_key,
+    read_trusted_certificates, reload_on_change,
 };
 use parking_lot::RwLock;
 use rustls::{
@@ -48,6 +48,7 @@ impl ResolvesServerCert for ApiCertificate {
 pub fn build_server_config(
     config: &TlsConfig,
     base_directory: &Path,
+    readiness: &Readiness,
 ) -> anyhow::Result<Arc<ServerConfig>> {
     let paths = [&config.certificate_file, &config.key_file].map(|path| base_directory.join(path));
     let [certificate_file, key_file] = paths.clone();
@@ -61,9 +62,15 @@ pub fn build_server_config(
         export_certificate_expiry("api", &certificate_file)?;
         Ok(ApiCertificate(Arc::new(RwLock::new(key.into()))))
     };
-    let certificate = reload_on_change(paths.into(), None, load_certificate, |current, next| {
-        *current.0.write() = next.0.read().clone();
-    })?;
+    let certificate = reload_on_change(
+        paths.into(),
+        None,
+        readiness.build_report("API certificate"),
+        load_certificate,
+        |current, next| {
+            *current.0.write() = next.0.read().clone();
+        },
+    )?;
     let server = ServerConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
@@ -106,7 +113,9 @@ mod tests {
             certificate_file: "api.pem".into(),
             key_file: "api-key.pem".into(),
         };
-        let acceptor = TlsAcceptor::from(build_server_config(&config, directory.path()).unwrap());
+        let acceptor = TlsAcceptor::from(
+            build_server_config(&config, directory.path(), &Readiness::default()).unwrap(),
+        );
         for (name, text, expected_ca_file) in [
             ("api.pem", &new.0, "old-ca.pem"),
             ("api-key.pem", &new.1, "new-ca.pem"),

@@ -29,6 +29,17 @@ pub struct ConfigFile {
     pub directory: PathBuf,
 }
 
+/// Fails for an empty file, which an editor may be overwriting.
+pub(crate) fn read_config_text(path: &Path) -> Result<String> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(!bytes.is_empty(), "{} is empty", path.display());
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
+fn take_agent_table(table: &mut toml::Table) -> Result<AgentTable> {
+    (table.remove("agent").map(convert_toml).transpose()).context("agent must be a table")
+}
+
 impl ConfigFile {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
@@ -36,13 +47,14 @@ impl ConfigFile {
             .with_context(|| format!("invalid configuration file {}", path.display()))
     }
 
+    /// Returns the `[agent]` table in the `text` of a file.
+    pub fn parse_agent_table(text: &str) -> Result<AgentTable> {
+        take_agent_table(&mut parse_toml(text)?)
+    }
+
     fn parse_file(path: &Path) -> Result<Self> {
         let mut table: toml::Table = parse_toml(&fs::read_to_string(path)?)?;
-        let agent_table = table
-            .remove("agent")
-            .map(convert_toml)
-            .transpose()
-            .context("agent must be a table")?;
+        let agent_table = take_agent_table(&mut table)?;
         let mut config: NodeConfig = convert_toml(table)?;
         ensure!(
             config.format_version == CONFIG_FORMAT_VERSION,

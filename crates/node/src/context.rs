@@ -15,7 +15,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    AgentTable, ConfigFile, Readiness, create_data_directory,
+    AgentTable, ConfigFile, Readiness,
+    config_file::read_config_text,
+    create_data_directory,
     identity::{check_keys_forever, watch_identity, watch_root_secret},
     records::watch_records,
     reload::{load_policies, load_topology, watch_path},
@@ -28,8 +30,10 @@ const LISTEN_BACKLOG: u32 = 4096;
 pub struct NodeContext {
     /// The common settings, with absolute paths. `data_directory` exists.
     pub config: NodeConfig,
-    /// The current `[agent]` table, unparsed.
-    pub agent_table: watch::Receiver<Arc<AgentTable>>,
+    /// The `[agent]` table at the start, unparsed.
+    pub agent_table: AgentTable,
+    /// The current text of the configuration file, which can be invalid.
+    pub config_text: watch::Receiver<Arc<String>>,
     /// The directory to which paths in `agent_table` are relative.
     pub config_directory: PathBuf,
     /// The process's current root secret. Only a bank's changes.
@@ -57,11 +61,25 @@ impl NodeContext {
     /// Loads the files that `file` names and listens for peers, on the current Tokio runtime.
     pub fn open(file: ConfigFile) -> Result<Self> {
         let config = file.config;
-        let topology = watch_path(config.topology_file.clone(), None, load_topology)?;
-        let identity = watch_identity(config.node, &config.identity_directory, topology.clone())?;
-        let root_secret =
-            watch_root_secret(config.node, &config.identity_directory, topology.clone())?;
         let readiness = Readiness::default();
+        let topology = watch_path(
+            config.topology_file.clone(),
+            None,
+            readiness.build_report("topology file"),
+            load_topology,
+        )?;
+        let identity = watch_identity(
+            config.node,
+            &config.identity_directory,
+            topology.clone(),
+            &readiness,
+        )?;
+        let root_secret = watch_root_secret(
+            config.node,
+            &config.identity_directory,
+            topology.clone(),
+            &readiness,
+        )?;
         tokio::spawn(check_keys_forever(
             config.clone(),
             identity.clone(),
@@ -69,7 +87,12 @@ impl NodeContext {
             topology.clone(),
             readiness.clone(),
         ));
-        let policies = watch_path(config.policy_directory.clone(), None, load_policies)?;
+        let policies = watch_path(
+            config.policy_directory.clone(),
+            None,
+            readiness.build_report("policy files"),
+            load_policies,
+        )?;
         create_data_directory(&config.data_directory)?;
         let records = watch_records(&config, readiness.clone())?;
         let identity = identity.with_cluster(records.get_record().cluster_id);
@@ -83,9 +106,13 @@ impl NodeContext {
             Network::start(identity, topology.clone(), records.clone(), listener);
         Ok(Self {
             config,
-            agent_table: watch_path(file.path, None, |path, _| {
-                Ok(ConfigFile::load(path)?.agent_table)
-            })?,
+            agent_table: file.agent_table,
+            config_text: watch_path(
+                file.path,
+                None,
+                readiness.build_report("configuration file"),
+                |path, _| read_config_text(path),
+            )?,
             config_directory: file.directory,
             root_secret,
             topology,
@@ -102,9 +129,25 @@ impl NodeContext {
 
 /// Validates the topology, the keys and the policies as a start does, on the current Tokio runtime. It writes nothing.
 pub fn check_installed_files(config: &NodeConfig) -> Result<(Arc<Topology>, Arc<RootSecret>)> {
-    let topology = watch_path(config.topology_file.clone(), None, load_topology)?;
-    watch_identity(config.node, &config.identity_directory, topology.clone())?;
-    let root_secret = watch_root_secret(config.node, &config.identity_directory, topology.clone())?;
+    let readiness = Readiness::default();
+    let topology = watch_path(
+        config.topology_file.clone(),
+        None,
+        readiness.build_report("topology file"),
+        load_topology,
+    )?;
+    watch_identity(
+        config.node,
+        &config.identity_directory,
+        topology.clone(),
+        &readiness,
+    )?;
+    let root_secret = watch_root_secret(
+        config.node,
+        &config.identity_directory,
+        topology.clone(),
+        &readiness,
+    )?;
     load_policies(&config.policy_directory, None)?;
     Ok((topology.borrow().clone(), root_secret.borrow().clone()))
 }

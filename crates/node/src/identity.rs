@@ -49,6 +49,7 @@ pub(crate) fn watch_identity(
     node: NodeId,
     directory: &Path,
     topology: watch::Receiver<Arc<Topology>>,
+    readiness: &Readiness,
 ) -> Result<Identity> {
     let directory: Arc<Path> = directory.into();
     let paths =
@@ -70,6 +71,7 @@ pub(crate) fn watch_identity(
     reload_on_change(
         paths.into(),
         dependency,
+        readiness.build_report("certificate files"),
         load_identity,
         |current, identity| current.replace_credentials(&identity),
     )
@@ -88,30 +90,36 @@ pub(crate) fn watch_root_secret(
     node: NodeId,
     directory: &Path,
     topology: watch::Receiver<Arc<Topology>>,
+    readiness: &Readiness,
 ) -> Result<watch::Receiver<Arc<RootSecret>>> {
     let path = directory.join(ROOT_SECRET_FILE);
-    watch_path(path, Some(topology.clone()), move |path, current| {
-        let topology = topology.borrow().clone();
-        let parse_file = || {
-            let mut secret: RootSecret = Zeroizing::new(fs::read_to_string(path)?).parse()?;
-            let has_all_keys = match node {
-                NodeId::Agent(id) => topology.activate_root_secret(id.bank, &mut secret),
-                _ => true,
+    watch_path(
+        path,
+        Some(topology.clone()),
+        readiness.build_report("root secret file"),
+        move |path, current| {
+            let topology = topology.borrow().clone();
+            let parse_file = || {
+                let mut secret: RootSecret = Zeroizing::new(fs::read_to_string(path)?).parse()?;
+                let has_all_keys = match node {
+                    NodeId::Agent(id) => topology.activate_root_secret(id.bank, &mut secret),
+                    _ => true,
+                };
+                ensure!(
+                    current.is_none_or(|current| has_all_keys && secret.is_successor_of(current)),
+                    "it lacks a line that is in use or in the topology"
+                );
+                Ok(secret)
             };
+            let secret = parse_file()
+                .with_context(|| format!("invalid root secret file {}", path.display()))?;
             ensure!(
-                current.is_none_or(|current| has_all_keys && secret.is_successor_of(current)),
-                "it lacks a line that is in use or in the topology"
+                topology.lists_root_secret(node, &secret),
+                describe_unlisted_keys(&topology, path, node)
             );
             Ok(secret)
-        };
-        let secret =
-            parse_file().with_context(|| format!("invalid root secret file {}", path.display()))?;
-        ensure!(
-            topology.lists_root_secret(node, &secret),
-            describe_unlisted_keys(&topology, path, node)
-        );
-        Ok(secret)
-    })
+        },
+    )
 }
 
 /// Reports a fault while `topology` does not list the keys in use, as after the process's replacement.

@@ -17,6 +17,20 @@ struct ReadinessState {
     faults: BTreeMap<&'static str, String>,
 }
 
+/// Sets the fault of one component.
+#[derive(Debug, Clone)]
+pub struct FaultReport {
+    readiness: Readiness,
+    component: &'static str,
+}
+
+impl FaultReport {
+    /// Like [`Readiness::set_fault`].
+    pub fn set_cause(&self, cause: Option<String>) {
+        self.readiness.set_fault(self.component, cause);
+    }
+}
+
 impl ReadinessState {
     fn is_expired(&self) -> bool {
         self.expires_at.is_some_and(|time| time <= Instant::now())
@@ -57,6 +71,15 @@ impl Readiness {
         }
     }
 
+    /// Returns the means to report the faults of `component` alone.
+    pub fn build_report(&self, component: &'static str) -> FaultReport {
+        let readiness = self.clone();
+        FaultReport {
+            readiness,
+            component,
+        }
+    }
+
     /// Returns whether any component fails.
     pub fn has_fault(&self) -> bool {
         !self.0.lock().faults.is_empty()
@@ -70,7 +93,7 @@ impl Readiness {
 
     /// Returns the body of a failing `/readyz`. Its first line is `not ready: degraded` if only faults
     /// keep the process from being ready. Each further line is `COMPONENT: CAUSE`.
-    pub(crate) fn describe_failure(&self, is_stopping: bool) -> String {
+    pub fn describe_failure(&self, is_stopping: bool) -> String {
         let state = self.0.lock();
         let is_expired = state.is_expired();
         let is_degraded = state.is_ready && !is_expired && !is_stopping;

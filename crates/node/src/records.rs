@@ -88,12 +88,14 @@ pub(crate) fn watch_records(config: &NodeConfig, readiness: Readiness) -> Result
     let store = load_records(config)?;
     let (path, installer) = (get_installed_file(config), store.clone());
     let paths = vec![path.clone()];
-    let install = move || {
-        let result = installer.install_record(read_installed_record(&path)?);
-        readiness.set_fault("record", result.as_ref().err().map(ToString::to_string));
-        Ok(result?)
-    };
-    reload_on_change(paths, None, install, |(), ()| {})?;
+    let install = move || Ok(installer.install_record(read_installed_record(&path)?)?);
+    reload_on_change(
+        paths,
+        None,
+        readiness.build_report("record"),
+        install,
+        |(), ()| {},
+    )?;
 
     let (directory, mut receiver) = (config.data_directory.clone(), store.subscribe());
     log_record(&store.get_record());

@@ -18,6 +18,8 @@ use bulwark_types::{
 };
 use tokio::sync::watch;
 
+use crate::FaultReport;
+
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The inode, length and change time of a file, or of each entry of a directory.
@@ -40,27 +42,37 @@ fn read_fingerprint(path: &Path) -> Fingerprint {
         .collect()
 }
 
-/// Calls `reload` after each change of one of `paths` since `fingerprints` were read, and of
-/// `topology` if the files are checked against it. An error is logged.
+/// Calls `reload` after each change of one of `paths` since `fingerprints` were read, and of `topology` if the
+/// files are checked against it, and then until it succeeds. Only a repeated failure is a fault, since related
+/// files are replaced one after another.
 async fn poll_paths(
     paths: Vec<PathBuf>,
     mut fingerprints: Vec<Fingerprint>,
     mut topology: Option<watch::Receiver<Arc<Topology>>>,
+    report: FaultReport,
     mut reload: impl FnMut() -> Result<()>,
 ) {
+    let mut has_failed = false;
     loop {
         let has_new_topology = tokio::select! {
             () = tokio::time::sleep(POLL_INTERVAL) => false,
             Some(()) = async { topology.as_mut()?.changed().await.ok() } => true,
         };
-        if std::mem::replace(&mut fingerprints, read_fingerprints(&paths)) == fingerprints
-            && !has_new_topology
-        {
+        let has_changed = std::mem::replace(&mut fingerprints, read_fingerprints(&paths))
+            != fingerprints
+            || has_new_topology;
+        if !has_changed && !has_failed {
             continue;
         }
-        match reload() {
-            Ok(()) => tracing::info!(path = %paths[0].display(), "reloaded"),
-            Err(error) => tracing::error!(error = format!("{error:#}"), "ignored a changed file"),
+        let cause = reload().err().map(|error| format!("{error:#}"));
+        has_failed = cause.is_some();
+        match cause {
+            Some(error) if has_changed => tracing::error!(error, "ignored a changed file"),
+            Some(_) => report.set_cause(cause),
+            None => {
+                tracing::info!(path = %paths[0].display(), "reloaded");
+                report.set_cause(None);
+            }
         }
     }
 }
@@ -70,40 +82,52 @@ fn read_fingerprints(paths: &[PathBuf]) -> Vec<Fingerprint> {
 }
 
 /// Returns the result of `load`. After each change of one of `paths` or of `topology`, passes a clone
-/// of that and a new result to `apply`. A failed reload is logged, and changes nothing.
+/// of that and a new result to `apply`. A failed reload changes nothing, and is repeated.
 pub fn reload_on_change<T: Clone + Send + 'static>(
     paths: Vec<PathBuf>,
     topology: Option<watch::Receiver<Arc<Topology>>>,
+    report: FaultReport,
     load: impl Fn() -> Result<T> + Send + 'static,
     apply: impl Fn(&T, T) + Send + 'static,
 ) -> Result<T> {
     let fingerprints = read_fingerprints(&paths);
     let value = load()?;
     let current = value.clone();
-    tokio::spawn(poll_paths(paths, fingerprints, topology, move || {
-        load().map(|value| apply(&current, value))
-    }));
+    tokio::spawn(poll_paths(
+        paths,
+        fingerprints,
+        topology,
+        report,
+        move || load().map(|value| apply(&current, value)),
+    ));
     Ok(value)
 }
 
 /// Loads `path` now, and after each change of it or of `topology`. The second argument of `load` is
-/// the value in use, if any. A failed reload is logged and keeps that value.
+/// the value in use, if any. A failed reload keeps that value, and is repeated.
 pub(crate) fn watch_path<T: PartialEq + Send + Sync + 'static>(
     path: PathBuf,
     topology: Option<watch::Receiver<Arc<Topology>>>,
+    report: FaultReport,
     load: impl Fn(&Path, Option<&T>) -> Result<T> + Send + 'static,
 ) -> Result<watch::Receiver<Arc<T>>> {
     let paths = vec![path.clone()];
     let fingerprints = read_fingerprints(&paths);
     let (sender, receiver) = watch::channel(Arc::new(load(&path, None)?));
-    tokio::spawn(poll_paths(paths, fingerprints, topology, move || {
-        let current = sender.borrow().clone();
-        let value = load(&path, Some(&current))?;
-        if value != *current {
-            sender.send_replace(Arc::new(value));
-        }
-        Ok(())
-    }));
+    tokio::spawn(poll_paths(
+        paths,
+        fingerprints,
+        topology,
+        report,
+        move || {
+            let current = sender.borrow().clone();
+            let value = load(&path, Some(&current))?;
+            if value != *current {
+                sender.send_replace(Arc::new(value));
+            }
+            Ok(())
+        },
+    ));
     Ok(receiver)
 }
 

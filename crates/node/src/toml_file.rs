@@ -2,6 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use serde::de::DeserializeOwned;
+use toml::de::{DeTable, DeValue};
 
 /// Parses `text`. An error has the position and the cause, and no value.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
@@ -16,6 +17,27 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
             None => anyhow!(cause),
         }
     })
+}
+
+/// Returns every string value in the parts of `text` that can be parsed.
+pub fn list_toml_strings(text: &str) -> Vec<String> {
+    // The parser does not recover from every error, so each line is also parsed alone.
+    let parts = text.lines().chain([text]);
+    let mut values = Vec::from_iter(
+        parts.map(|part| DeValue::Table(DeTable::parse_recoverable(part).0.into_inner())),
+    );
+    let mut strings = Vec::new();
+    while let Some(value) = values.pop() {
+        match value {
+            DeValue::String(text) => strings.push(text.into_owned()),
+            DeValue::Array(items) => values.extend(items.into_iter().map(|item| item.into_inner())),
+            DeValue::Table(table) => {
+                values.extend(table.into_iter().map(|(_, item)| item.into_inner()))
+            }
+            _ => {}
+        }
+    }
+    strings
 }
 
 /// Converts a parsed table. An error has the key and the cause, and no value.

@@ -102,10 +102,7 @@ async fn wait_for_reload() {
 async fn only_a_valid_newer_topology_is_reloaded() {
     let installation = Installation::create();
     let context = installation.open_context().unwrap();
-    assert_eq!(
-        Option::as_ref(&context.agent_table.borrow()).unwrap()["key"],
-        7.into()
-    );
+    assert_eq!(context.agent_table.as_ref().unwrap()["key"], 7.into());
     installation.replace_file("topology.json", "{");
     wait_for_reload().await;
     for (revision, fee_cents, expected_fee_cents) in [(4, 1, 25), (5, 2, 25), (6, 3, 3)] {
@@ -116,6 +113,22 @@ async fn only_a_valid_newer_topology_is_reloaded() {
             expected_fee_cents
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_reload_is_a_fault_and_is_repeated_without_a_change() {
+    let installation = Installation::create();
+    let context = installation.open_context().unwrap();
+    // The topology is read with this file, whose changes cause no reload.
+    let history_file = installation.directory.path().join("key-history.json");
+    fs::create_dir(&history_file).unwrap();
+    installation.write_topology(6, 3);
+    wait_for_reload().await;
+    assert!(context.readiness.has_fault());
+    fs::remove_dir(history_file).unwrap();
+    wait_for_reload().await;
+    assert_eq!(context.topology.borrow().revision, 6);
+    assert!(!context.readiness.has_fault());
 }
 
 #[tokio::test(start_paused = true)]
@@ -221,7 +234,11 @@ async fn an_unlisted_tls_key_is_not_reloaded_and_one_in_use_is_a_fault() {
     installation.replace_file(CERTIFICATE_FILE, &certificate);
     installation.replace_file(TLS_KEY_FILE, &key.key_pem);
     wait_for_reload().await;
-    assert!(context.readiness.is_ready());
+    let failure = context.readiness.describe_failure(false);
+    assert!(
+        failure.contains("certificate files: ") && !failure.contains("identity: "),
+        "{failure}"
+    );
     for (revision, digest, is_ready) in [
         (6, Digest([1; 32]), false),
         (7, compute_key_digest(&certificate).unwrap(), true),
@@ -230,6 +247,8 @@ async fn an_unlisted_tls_key_is_not_reloaded_and_one_in_use_is_a_fault() {
         installation.write_topology(revision, 25);
         wait_for_reload().await;
         assert_eq!(context.readiness.is_ready(), is_ready);
+        let failure = context.readiness.describe_failure(false);
+        assert_eq!(failure.contains("identity: "), !is_ready, "{failure}");
     }
 }
 

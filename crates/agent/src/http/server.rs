@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use axum::Router;
-use bulwark_node::{bind_listener, serve_routes};
+use bulwark_node::{Readiness, bind_listener, serve_routes};
 use bulwark_transport::acceptor::{Acceptor, ConnectionLimit};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -23,13 +23,18 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn bind(config: &AgentConfig, base_directory: &Path) -> anyhow::Result<Self> {
+    pub fn bind(
+        config: &AgentConfig,
+        base_directory: &Path,
+        readiness: &Readiness,
+    ) -> anyhow::Result<Self> {
         let address = config.http_address;
         ensure!(
             config.tls.is_some() || address.ip().is_loopback(),
             "agent.http_address {address} is not a loopback address, so agent.tls is required"
         );
-        let tls = (config.tls.as_ref()).map(|tls| build_server_config(tls, base_directory));
+        let tls =
+            (config.tls.as_ref()).map(|tls| build_server_config(tls, base_directory, readiness));
         Ok(Self {
             tls: tls.transpose()?.map(TlsAcceptor::from),
             listener: bind_listener(address).context("invalid agent.http_address")?,

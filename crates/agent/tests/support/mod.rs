@@ -154,7 +154,7 @@ impl TestWorld {
         let mut config = AgentConfig::generate(find_free_address(), positions, &mut rng);
         config.query_budget.max_query_count = 5;
         let table = toml::Table::try_from(&config).unwrap();
-        context.agent_table = tokio::sync::watch::channel(Some(table).into()).1;
+        context.agent_table = Some(table);
         context.api_runtime = Some(API_RUNTIME.handle().clone());
         let readiness = context.readiness.clone();
         let started_at = Instant::now();
