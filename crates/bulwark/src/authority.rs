@@ -3,7 +3,6 @@
 mod preconditions;
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -285,9 +284,13 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         | Resume { location, .. } => Authority::open(&location.directory)?,
     };
     // Concurrent commands run in turn, and each prints the fingerprint of its own revision.
-    let _lock = (File::open(&authority.bundle.path))
-        .and_then(|directory| directory.lock().map(|()| directory))
-        .with_context(|| format!("cannot lock {}", authority.bundle.path.display()))?;
+    let lock = authority.lock_directory()?;
+    if lock.has_finished_revision {
+        print_revision(
+            "finished an interrupted command, and published",
+            &authority.bundle,
+        )?;
+    }
     match command {
         Create { .. } => {}
         Resync { bundle: path, .. } => authority.resync_bundle(&PublicBundle { path })?,

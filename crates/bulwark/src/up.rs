@@ -101,7 +101,9 @@ async fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {
         return Ok(LocalCluster::create(&arguments.directory, &options)?);
     }
     let authority_directory = arguments.directory.join(AUTHORITY_DIRECTORY);
-    if !Authority::open(&authority_directory)?.bundle.has_record() {
+    let authority = Authority::open(&authority_directory)?;
+    authority.lock_directory()?;
+    if !authority.bundle.has_record() {
         let adopt = move || crate::adopt::adopt_cluster(&authority_directory, Vec::new());
         tokio::task::spawn_blocking(adopt).await??;
     }

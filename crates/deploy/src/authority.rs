@@ -1,5 +1,6 @@
 //! The consortium's authority: it issues certificates and the revisions of the topology.
 
+mod issuer;
 mod keys;
 mod members;
 mod record;
@@ -8,11 +9,11 @@ mod retired_keys;
 mod retirement;
 mod rollouts;
 mod rotation;
+mod transaction;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
 };
 
 use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
@@ -23,10 +24,12 @@ use bulwark_types::{
     time::Timestamp,
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
 };
-use rcgen::PublicKeyData;
 
-pub use self::retirement::{find_heir, list_successors};
 use self::{keys::record_lost_secret, record::activate_first_policy};
+pub use self::{
+    retirement::{find_heir, list_successors},
+    transaction::AuthorityLock,
+};
 use crate::{
     DeployError, JoinRequest, JoinRole, Plan, PublicBundle,
     error::WithPath,
@@ -114,9 +117,13 @@ impl Authority {
 
     /// Opens the authority in `directory`.
     pub fn open(directory: &Path) -> Result<Self, DeployError> {
-        let authority = Self::locate(directory);
-        authority.load_issuer(CERTIFICATE_VALIDITY)?;
-        Ok(authority)
+        pem_file::read_keys(&directory.join(CA_KEY_FILE))?;
+        Ok(Self::locate(directory))
+    }
+
+    /// Waits until no other process runs a command, and finishes an interrupted one.
+    pub fn lock_directory(&self) -> Result<AuthorityLock, DeployError> {
+        transaction::lock_directory(&self.directory)
     }
 
     fn locate(directory: &Path) -> Self {
@@ -125,21 +132,6 @@ impl Authority {
             directory: directory.to_owned(),
             bundle: PublicBundle { path },
         }
-    }
-
-    /// Returns the CA whose key is in use. Its certificates last for `validity`, and no longer than itself.
-    fn load_issuer(&self, validity: Duration) -> Result<certificates::Authority, DeployError> {
-        let key = &pem_file::read_keys(&self.directory.join(CA_KEY_FILE))?[0];
-        let path = self.bundle.path.join(CA_CERTIFICATE_FILE);
-        let certificate = (pem_file::read_certificates(&path)?.into_iter())
-            .find(|certificate| certificate.public_key == key.subject_public_key_info())
-            .ok_or(format!("it has no certificate for {CA_KEY_FILE}"))
-            .with_path(&path)?;
-        Ok(certificates::Authority {
-            certificate_pem: certificate.text,
-            key_pem: key.serialize_pem().into(),
-            not_after: (SystemTime::now() + validity).min(certificate.not_after),
-        })
     }
 
     /// Publishes a revision with the new processes of `requests`: whole groups, spares, archives, banks or agents.
@@ -154,8 +146,10 @@ impl Authority {
                     request.name
                 ))),
                 None => {
-                    let (previous, issuer) =
-                        (topology.clone(), self.load_issuer(CERTIFICATE_VALIDITY)?);
+                    let (previous, issuer) = (
+                        topology.clone(),
+                        self.load_issuer(topology, CERTIFICATE_VALIDITY)?,
+                    );
                     let certificates = insert_processes(&issuer, topology, requests)?;
                     self.check_bank_numbers(&previous, topology)?;
                     check_bank_count(previous.banks.len(), topology)?;
@@ -214,7 +208,7 @@ impl Authority {
             let former_endpoints = (requests.iter())
                 .map(|request| retire_process(topology, request, lost_secret_used_until))
                 .collect::<Result<Vec<_>, _>>()?;
-            let certificates = insert_processes(&self.load_issuer(CERTIFICATE_VALIDITY)?, topology, requests)?;
+            let certificates = insert_processes(&self.load_issuer(topology, CERTIFICATE_VALIDITY)?, topology, requests)?;
             for (request, endpoint) in requests.iter().zip(former_endpoints) {
             if topology.get_endpoint(request.name) == Some(&endpoint) {
                 return Err(DeployError::Invalid(format!(

@@ -12,7 +12,6 @@ use bulwark_types::{
     record::{RECORD_FILE, SignedRecord},
     topology::{KEY_HISTORY_FILE, Topology},
 };
-use rayon::prelude::*;
 use rcgen::{KeyPair, PublicKeyData};
 use zeroize::{Zeroize, Zeroizing};
 
@@ -21,7 +20,7 @@ use crate::{
     error::WithPath,
     files::format_file_stem,
     files::{self, Access},
-    pem_file,
+    pem_file::{self, Certificate},
     process_directory::TOPOLOGY_FILE,
 };
 
@@ -62,6 +61,25 @@ impl PublicBundle {
         files::read_record(&self.path.join(RECORD_FILE))
     }
 
+    /// Like [`Self::read_record`], and fails if a release without records has published a later topology.
+    pub(crate) fn read_current_record(&self) -> Result<SignedRecord, DeployError> {
+        let (record, revision) = (self.read_record()?, self.read_topology()?.revision);
+        if record.revision < revision {
+            return Err(format!(
+                "{RECORD_FILE} has revision {}, and lacks the changes up to revision {revision}; if an upgrade was taken back, \
+                 delete that file and run `bulwark authority adopt` again, and otherwise restore its newest copy",
+                record.revision
+            ))
+            .with_path(&self.path);
+        }
+        Ok(record)
+    }
+
+    /// Returns the CA's certificate, and during its rotation then the next CA's.
+    pub(crate) fn read_ca_certificates(&self) -> Result<Vec<Certificate>, DeployError> {
+        pem_file::read_certificates(&self.path.join(CA_CERTIFICATE_FILE))
+    }
+
     /// Fails unless the record belongs to `topology`, and is on one chain with those that the process has.
     fn check_record(
         &self,
@@ -73,7 +91,7 @@ impl PublicBundle {
         if record.revision != topology.revision {
             return Err(format!(
                 "{RECORD_FILE} has revision {}, and {TOPOLOGY_FILE} has revision {}; copy the authority's newest bundle again, \
-                 or have the authority repeat an interrupted command",
+                 once the authority has repeated any interrupted command",
                 record.revision, topology.revision
             ))
             .with_path(&self.path);
@@ -229,33 +247,36 @@ impl PublicBundle {
         files::write_json(&self.path.join(INITIAL_POLICY_FILE), policy, Access::Public)
     }
 
-    pub(crate) fn publish(
+    /// Returns the path and content of each file of a revision. The topology is the last.
+    pub(crate) fn list_revision_files(
         &self,
         topology: &Topology,
         record: &SignedRecord,
+        ca_certificates: &[Certificate],
         certificates: BTreeMap<NodeId, String>,
-    ) -> Result<(), DeployError> {
-        certificates
-            .into_par_iter()
-            .try_for_each(|(node, certificate)| {
-                files::write_file(
-                    &self.get_certificate_file(node),
-                    &certificate,
-                    Access::Public,
-                )
-            })?;
+    ) -> Result<Vec<(PathBuf, String)>, DeployError> {
+        let mut contents = Vec::from_iter(
+            (certificates.into_iter()).map(|(node, text)| (self.get_certificate_file(node), text)),
+        );
         let policy_file = self.path.join(INITIAL_POLICY_FILE);
         if !policy_file.exists() {
-            files::write_file(&policy_file, VERSION_1_POLICY, Access::Public)?;
+            contents.push((policy_file, VERSION_1_POLICY.to_owned()));
         }
-        let history = topology.build_key_history();
-        files::write_json(&self.path.join(KEY_HISTORY_FILE), &history, Access::Public)?;
-        files::write_file(
-            &self.path.join(RECORD_FILE),
-            &record.to_json(),
-            Access::Public,
-        )?;
-        files::write_json(&self.path.join(TOPOLOGY_FILE), topology, Access::Public)
+        let history = files::encode_json(&topology.build_key_history()).with_path(&self.path)?;
+        let named_contents = [
+            (
+                CA_CERTIFICATE_FILE,
+                ca_certificates.iter().map(|ca| &*ca.text).collect(),
+            ),
+            (KEY_HISTORY_FILE, history),
+            (RECORD_FILE, record.to_json()),
+            (
+                TOPOLOGY_FILE,
+                files::encode_json(topology).with_path(&self.path)?,
+            ),
+        ];
+        contents.extend(named_contents.map(|(name, text)| (self.path.join(name), text)));
+        Ok(contents)
     }
 
     fn list_files(

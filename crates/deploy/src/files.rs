@@ -13,7 +13,7 @@ use bulwark_types::{
     record::SignedRecord,
     topology::{KeyHistory, Topology},
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::error::{DeployError, WithPath};
@@ -21,7 +21,7 @@ use crate::error::{DeployError, WithPath};
 const GROUP_PERMISSION_MASK: u32 = 0o070;
 
 /// Who may read a new file.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum Access {
     /// Every user.
     Public = 0o644,
@@ -86,8 +86,11 @@ pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), Depl
 
 /// Replaces `path` atomically with `value` as JSON.
 pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<(), DeployError> {
-    let text = serde_json::to_string_pretty(value).with_path(path)?;
-    write_file(path, &(text + "\n"), access)
+    write_file(path, &encode_json(value).with_path(path)?, access)
+}
+
+pub(crate) fn encode_json(value: &impl Serialize) -> serde_json::Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
 /// Replaces `destination` atomically with a hard link to `source`.

@@ -18,7 +18,7 @@ mod plan;
 mod process_directory;
 mod process_rotation;
 
-pub use authority::{Authority, find_heir, list_successors, merge_settings};
+pub use authority::{Authority, AuthorityLock, find_heir, list_successors, merge_settings};
 pub use bundle::PublicBundle;
 pub use error::DeployError;
 pub use initialize::{AUTHORITY_DIRECTORY, initialize_cluster};

@@ -31,17 +31,22 @@ pub(crate) struct Certificate {
     pub(crate) not_after: SystemTime,
 }
 
+pub(crate) fn parse_certificate(text: &str) -> Result<Certificate, String> {
+    let (_, pem) = parse_x509_pem(text.as_bytes()).map_err(|error| error.to_string())?;
+    let certificate = pem.parse_x509().map_err(|error| error.to_string())?;
+    Ok(Certificate {
+        text: text.to_owned(),
+        public_key: certificate.public_key().raw.to_vec(),
+        not_after: certificate.validity().not_after.to_datetime().into(),
+    })
+}
+
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<Certificate>, DeployError> {
-    let parse_certificate = |text: &String| {
-        let (_, pem) = parse_x509_pem(text.as_bytes()).with_path(path)?;
-        let certificate = pem.parse_x509().with_path(path)?;
-        Ok(Certificate {
-            text: text.clone(),
-            public_key: certificate.public_key().raw.to_vec(),
-            not_after: certificate.validity().not_after.to_datetime().into(),
-        })
-    };
-    read_objects(path)?.iter().map(parse_certificate).collect()
+    let objects = read_objects(path)?;
+    (objects
+        .iter()
+        .map(|text| parse_certificate(text).with_path(path)))
+    .collect()
 }
 
 pub(crate) fn read_keys(path: &Path) -> Result<Zeroizing<Vec<KeyPair>>, DeployError> {

@@ -1,13 +1,14 @@
 //! The chain of cluster records, as the authority publishes it and operators install it.
 #![allow(clippy::unwrap_used)]
 
-use std::{path::Path, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
-    ids::{BankId, GroupId, NodeId},
-    record::MemberRole,
+    ids::{BankId, GroupId, NodeId, ShardId},
+    record::{LoggedFacts, MemberRole, RECORD_FILE},
+    slot_table::ForwardingRule,
 };
 
 fn create_cluster(directory: &Path) -> (Authority, [ProcessDirectory; 2]) {
@@ -21,14 +22,10 @@ fn create_cluster(directory: &Path) -> (Authority, [ProcessDirectory; 2]) {
 fn rolled_back_authority_is_refused_until_it_resyncs() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, [current_agent, late_agent]) = create_cluster(directory.path());
-    let mut copy = Command::new("cp");
-    copy.args(["-a", "authority", "backup"])
-        .current_dir(&directory);
-    assert!(copy.status().unwrap().success());
+    let restored = back_up_authority(directory.path());
     authority.deactivate_bank(BankId(5)).unwrap();
     authority.bundle.install_into(&current_agent).unwrap();
 
-    let restored = Authority::open(&directory.path().join("backup")).unwrap();
     for is_draining in [true, false] {
         restored
             .set_group_draining(GroupId(1), is_draining)
@@ -68,4 +65,146 @@ fn records_stay_fetchable_throughout_a_ca_rotation() {
             .authority_keys
             .is_disjoint(&first.authority_keys)
     );
+}
+
+fn back_up_authority(directory: &Path) -> Authority {
+    let mut copy = Command::new("cp");
+    copy.args(["-a", "authority", "backup"])
+        .current_dir(directory);
+    assert!(copy.status().unwrap().success());
+    Authority::open(&directory.join("backup")).unwrap()
+}
+
+fn read_ca_file(authority: &Authority) -> String {
+    fs::read_to_string(authority.bundle.path.join("ca.pem")).unwrap()
+}
+
+#[test]
+fn resync_during_a_rotation_still_ends_the_former_ca() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [agent, _]) = create_cluster(directory.path());
+    let (restored, former_ca) = (
+        back_up_authority(directory.path()),
+        read_ca_file(&authority),
+    );
+    authority.begin_rotation(&[], true).unwrap();
+    authority.bundle.install_into(&agent).unwrap();
+    restored.resync_bundle(&authority.bundle).unwrap();
+    let store = RecordStore::new(restored.bundle.read_record().unwrap());
+    restored.switch_rotation().unwrap();
+    store
+        .offer_record(&restored.bundle.read_record().unwrap())
+        .unwrap();
+    restored.finish_rotation().unwrap();
+    restored.bundle.install_into(&agent).unwrap();
+    assert!(!read_ca_file(&restored).contains(former_ca.trim()));
+    assert_eq!(
+        restored.bundle.read_record().unwrap().authority_keys.len(),
+        1
+    );
+}
+
+#[test]
+fn resync_after_a_switch_needs_the_newest_ca_key_and_nothing_else() {
+    for is_finished in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (authority, [agent, _]) = create_cluster(directory.path());
+        let restored = back_up_authority(directory.path());
+        authority.begin_rotation(&[], true).unwrap();
+        authority.switch_rotation().unwrap();
+        if is_finished {
+            authority.finish_rotation().unwrap();
+        }
+        let error = restored.resync_bundle(&authority.bundle).unwrap_err();
+        assert!(error.to_string().contains("newest ca-key.pem"), "{error}");
+        let [source, target] = ["authority", "backup"].map(|name| directory.path().join(name));
+        fs::copy(source.join("ca-key.pem"), target.join("ca-key.pem")).unwrap();
+        let restored = Authority::open(&target).unwrap();
+        restored.resync_bundle(&authority.bundle).unwrap();
+        restored.bundle.install_into(&agent).unwrap();
+        assert_eq!(read_ca_file(&restored), read_ca_file(&authority));
+    }
+}
+
+#[test]
+fn resync_keeps_the_date_of_a_removal_that_no_branch_contradicts() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    let restored = back_up_authority(directory.path());
+    authority.deactivate_bank(BankId(5)).unwrap();
+    restored.resync_bundle(&authority.bundle).unwrap();
+    let [newest, record] =
+        [authority, restored].map(|authority| authority.bundle.read_record().unwrap());
+    assert_eq!(record.members, newest.members);
+}
+
+#[test]
+fn adoption_during_a_ca_rotation_lists_both_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    authority.begin_rotation(&[], true).unwrap();
+    fs::remove_file(authority.bundle.path.join(RECORD_FILE)).unwrap();
+    authority
+        .adopt_cluster(&[(ShardId(0), LoggedFacts::default())].into())
+        .unwrap();
+    let store = RecordStore::new(authority.bundle.read_record().unwrap());
+    authority.switch_rotation().unwrap();
+    store
+        .offer_record(&authority.bundle.read_record().unwrap())
+        .unwrap();
+    authority.finish_rotation().unwrap();
+}
+
+#[test]
+fn record_from_before_the_topologys_revision_is_never_continued() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    let (path, facts) = (
+        authority.bundle.path.join(RECORD_FILE),
+        [(ShardId(0), LoggedFacts::default())].into(),
+    );
+    fs::remove_file(&path).unwrap();
+    authority.adopt_cluster(&facts).unwrap();
+    // A release without records publishes the topology alone.
+    let record = fs::read(&path).unwrap();
+    authority.refresh_key_shares(&[]).unwrap();
+    fs::write(&path, record).unwrap();
+    for result in [
+        authority.adopt_cluster(&facts),
+        authority.refresh_key_shares(&[]),
+        LocalCluster::open(directory.path()).map(drop),
+    ] {
+        assert!(result.unwrap_err().to_string().contains("taken back"));
+    }
+    fs::remove_file(&path).unwrap();
+    authority.adopt_cluster(&facts).unwrap();
+}
+
+#[test]
+fn repeated_adoption_moves_no_key_to_a_retired_shard() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..ClusterOptions::default()
+    };
+    LocalCluster::create(directory.path(), &options).unwrap();
+    let authority = Authority::open(&directory.path().join("authority")).unwrap();
+    fs::remove_file(authority.bundle.path.join(RECORD_FILE)).unwrap();
+    let build_facts = |share_ppm| {
+        let forwarding_rules = vec![ForwardingRule {
+            target: ShardId(1),
+            share_ppm,
+        }];
+        let facts = LoggedFacts {
+            forwarding_rules,
+            ..LoggedFacts::default()
+        };
+        [(ShardId(0), facts), (ShardId(1), LoggedFacts::default())].into()
+    };
+    authority.adopt_cluster(&build_facts(500_000)).unwrap();
+    authority.retire_shard(ShardId(1), None).unwrap();
+    let slots = authority.bundle.read_record().unwrap().slots.clone();
+    authority.adopt_cluster(&build_facts(500_000)).unwrap();
+    assert!(authority.adopt_cluster(&build_facts(600_000)).is_err());
+    assert_eq!(authority.bundle.read_record().unwrap().slots, slots);
 }

@@ -417,7 +417,7 @@ fn a_removed_bank_returns_with_a_backup_from_before_the_switch() {
 
 /// Deletes the authority's files that release b509b2b does not write.
 fn delete_key_records(authority: &Authority) {
-    for name in ["key-history.json", "../retired-keys.json"] {
+    for name in ["key-history.json", "retired-keys.json"] {
         drop(fs::remove_file(authority.bundle.path.join(name)));
     }
 }
@@ -467,4 +467,23 @@ fn a_secret_that_the_previous_release_rotated_needs_its_former_lines() {
         bank.is_some(),
         "a secret without its first line is accepted"
     );
+}
+
+#[test]
+fn resync_learns_the_keys_that_the_lost_revisions_have_retired() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [agent]) = create_cluster(directory.path());
+    let secret = read_identity_file(&agent, "root-secret");
+    let [former_request, request] = ["former", "next"]
+        .map(|name| generate_agent(&directory.path().join(name), Some(&secret)).1);
+    authority.replace_process(&former_request).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-a", "authority", "backup"])
+        .current_dir(&directory);
+    assert!(copy.status().unwrap().success());
+    authority.replace_process(&request).unwrap();
+    let restored = Authority::open(&directory.path().join("backup")).unwrap();
+    restored.resync_bundle(&authority.bundle).unwrap();
+    let error = restored.replace_process(&former_request).unwrap_err();
+    assert!(error.to_string().contains("has retired"), "{error}");
 }

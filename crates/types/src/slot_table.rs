@@ -225,6 +225,11 @@ impl SlotTable {
         Vec::from_iter(adopted_rules).starts_with(logged_rules)
     }
 
+    /// Returns whether any move is not an adopted forwarding rule.
+    pub(crate) fn has_own_moves(&self) -> bool {
+        (self.moves.iter()).any(|slot_move| slot_move.get_forwarding_rule().is_none())
+    }
+
     /// Iterates over the moves of the key of `submission_id`, oldest first.
     fn list_key_moves(&self, submission_id: JobId) -> impl Iterator<Item = &SlotMove> {
         let mut owner = submission_id.get_first_owner(&self.first_owners);

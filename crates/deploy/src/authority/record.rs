@@ -1,31 +1,27 @@
 //! How the authority publishes a revision.
 //!
 //! Invariant: each revision of the topology has one signed record with the same number, which succeeds the
-//! previous one. The topology is written last, so `install` refuses the bundle of an interrupted command.
+//! previous one. All files of a revision change in one transaction.
 
-use std::{collections::BTreeMap, path::Path};
+use std::collections::BTreeMap;
 
 use bulwark_types::{
     ids::{ClusterId, NodeId, ShardId},
     policy::PolicyFile,
-    record::{ActivePolicy, AuthorityKey, ClusterRecord, Consent, KeySetFile, LoggedFacts},
+    record::{ActivePolicy, ClusterRecord, Consent, KeySetFile, LoggedFacts, SignedRecord},
     topology::Topology,
 };
 
 use super::{
     Authority, CA_KEY_FILE,
-    retired_keys::{check_new_keys, record_retired_keys},
+    issuer::{derive_record_key, find_next_ca, read_matching_key},
+    retired_keys::RetiredKeys,
+    transaction::Transaction,
 };
-use crate::{DeployError, PublicBundle, pem_file};
+use crate::{DeployError, PublicBundle, files::Access, pem_file::Certificate};
 
 /// The new certificates of a revision.
 pub(super) type Certificates = BTreeMap<NodeId, String>;
-
-/// Derives the key for records from the CA key in `directory`.
-pub(super) fn load_record_key(directory: &Path) -> Result<AuthorityKey, DeployError> {
-    let keys = pem_file::read_keys(&directory.join(CA_KEY_FILE))?;
-    Ok(AuthorityKey::derive(keys[0].serialized_der()))
-}
 
 pub(super) fn activate_first_policy(record: &mut ClusterRecord, policy: PolicyFile) {
     let (version, revision) = (policy.version, record.revision);
@@ -48,11 +44,20 @@ impl Authority {
         topology: &Topology,
         change: impl FnOnce(&mut ClusterRecord) -> Result<Certificates, DeployError>,
     ) -> Result<(), DeployError> {
-        let key = load_record_key(&self.directory)?;
+        let ca_certificates = self.bundle.read_ca_certificates()?;
+        let key = derive_record_key(&self.select_ca(&ca_certificates, topology)?.1);
         let mut record =
             ClusterRecord::new(ClusterId(rand::random()), topology, key.get_public_key());
         let certificates = change(&mut record)?;
-        (self.bundle).publish(topology, &key.sign_record(record)?, certificates)
+        let retired_keys = RetiredKeys::load(&self.directory, [&self.bundle])?;
+        self.commit_revision(
+            topology,
+            record,
+            None,
+            &ca_certificates,
+            certificates,
+            &retired_keys,
+        )
     }
 
     /// Publishes the first record of a cluster that an earlier release created, with the `facts` of each
@@ -114,22 +119,27 @@ impl Authority {
         &self,
         change: impl FnOnce(&mut Topology, &mut ClusterRecord) -> Result<Certificates, DeployError>,
     ) -> Result<(), DeployError> {
-        self.publish_successor(&self.bundle, change)
+        self.publish_successor(&self.bundle, |topology, record, _| change(topology, record))
     }
 
-    /// Like [`Self::publish_revision`], for the successor of `bundle`.
+    /// Like [`Self::publish_revision`], for the successor of `bundle`. `change` also gets the CAs' certificates.
     pub(super) fn publish_successor(
         &self,
         bundle: &PublicBundle,
-        change: impl FnOnce(&mut Topology, &mut ClusterRecord) -> Result<Certificates, DeployError>,
+        change: impl FnOnce(
+            &mut Topology,
+            &mut ClusterRecord,
+            &mut Vec<Certificate>,
+        ) -> Result<Certificates, DeployError>,
     ) -> Result<(), DeployError> {
-        let (previous, previous_record) = (bundle.read_topology()?, bundle.read_record()?);
+        let (previous, previous_record) = (bundle.read_topology()?, bundle.read_current_record()?);
+        let mut ca_certificates = bundle.read_ca_certificates()?;
         let mut topology = Topology {
-            revision: previous.revision.max(previous_record.revision) + 1,
+            revision: previous_record.revision + 1,
             ..previous.clone()
         };
         let mut record = previous_record.build_successor(topology.revision);
-        let certificates = change(&mut topology, &mut record)?;
+        let certificates = change(&mut topology, &mut record, &mut ca_certificates)?;
         // A later process of the same name must not inherit the second key of one that has left.
         if let Some(mut rotation) = topology.rotation.take() {
             (rotation.tls_key_digests).retain(|&node, _| topology.get_endpoint(node).is_some());
@@ -140,10 +150,55 @@ impl Authority {
         previous.validate_successor(&topology)?;
         record.copy_settings(&topology);
         record.retire_keys(topology.list_dropped_keys(&previous).map(|(_, key)| key));
-        let record = load_record_key(&self.directory)?.sign_record(record)?;
-        record.check_successor(&previous_record)?;
-        check_new_keys(&self.directory, &previous, &topology)?;
-        record_retired_keys(&self.directory, &previous, &topology)?;
-        self.bundle.publish(&topology, &record, certificates)
+        let mut retired_keys = RetiredKeys::load(&self.directory, [&self.bundle, bundle])?;
+        retired_keys.apply_revision(&previous, &topology)?;
+        let previous_record = Some(&previous_record);
+        self.commit_revision(
+            &topology,
+            record,
+            previous_record,
+            &ca_certificates,
+            certificates,
+            &retired_keys,
+        )
+    }
+
+    /// Signs `record` with the CA in use under `topology`, and replaces every file at once.
+    fn commit_revision(
+        &self,
+        topology: &Topology,
+        mut record: ClusterRecord,
+        previous_record: Option<&SignedRecord>,
+        ca_certificates: &[Certificate],
+        certificates: Certificates,
+        retired_keys: &RetiredKeys,
+    ) -> Result<(), DeployError> {
+        let (ca_certificate, ca_key) = self.select_ca(ca_certificates, topology)?;
+        // The former CA's key stays listed from the switch to the end of its rotation.
+        if !(topology.rotation.as_ref()).is_some_and(|rotation| rotation.is_switched) {
+            record.authority_keys.clear();
+        }
+        let next_key = (find_next_ca(ca_certificates, topology))
+            .map(|certificate| read_matching_key(&self.get_next_key_file(), certificate));
+        let next_key = next_key.transpose()?.flatten();
+        let keys = [&ca_key].into_iter().chain(&next_key);
+        (record.authority_keys).extend(keys.map(|key| derive_record_key(key).get_public_key()));
+        let record = derive_record_key(&ca_key).sign_record(record)?;
+        previous_record.map_or(Ok(()), |previous| record.check_successor(previous))?;
+
+        let mut transaction = Transaction::new(&self.directory);
+        let key_file = self.directory.join(CA_KEY_FILE);
+        if read_matching_key(&key_file, ca_certificate)?.is_none() {
+            transaction.add_file(&key_file, ca_key.serialize_pem(), Access::Private);
+        }
+        let contents =
+            (self.bundle).list_revision_files(topology, &record, ca_certificates, certificates)?;
+        for (path, content) in [retired_keys.build_file(&self.bundle)?]
+            .into_iter()
+            .chain(contents)
+        {
+            transaction.add_file(&path, content, Access::Public);
+        }
+        transaction.commit()
     }
 }

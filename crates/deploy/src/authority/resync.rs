@@ -4,20 +4,18 @@
 
 use std::fs;
 
-use bulwark_types::{
-    config::CA_CERTIFICATE_FILE,
-    record::{MemberRole, RecordId},
-};
+use bulwark_types::record::{MemberRole, RecordId};
 
-use super::{Authority, record::Certificates};
-use crate::{
-    DeployError, PublicBundle,
-    error::WithPath,
-    files::{self, Access},
+use super::{
+    Authority,
+    issuer::{find_next_ca, read_matching_key},
+    record::Certificates,
 };
+use crate::{DeployError, PublicBundle, error::WithPath};
 
 impl Authority {
-    /// Publishes the successor of `newest`, an operator's copy of a bundle that this directory has lost.
+    /// Publishes the successor of `newest`, an operator's copy of a bundle that this directory has lost. It
+    /// announces another CA if the directory has also lost the key of one that is not in use yet.
     pub fn resync_bundle(&self, newest: &PublicBundle) -> Result<(), DeployError> {
         let (own_record, newest_record) = (self.bundle.read_record()?, newest.read_record()?);
         newest_record.check_cluster(&own_record)?;
@@ -28,7 +26,13 @@ impl Authority {
             ))
             .with_path(&newest.path);
         }
-        self.publish_successor(newest, |topology, record| {
+        self.publish_successor(newest, |topology, record, ca_certificates| {
+            if let Some(certificate) = find_next_ca(ca_certificates, topology)
+                && read_matching_key(&self.get_next_key_file(), certificate)?.is_none()
+            {
+                self.select_ca(ca_certificates, topology)?;
+                ca_certificates[1] = self.create_next_ca()?;
+            }
             topology.revision = topology.revision.max(own_record.revision + 1);
             record.revision = topology.revision;
             for (revision, digest) in own_record.build_successor(record.revision).ancestors {
@@ -36,9 +40,14 @@ impl Authority {
                     record.abandoned_records.insert(digest);
                 }
             }
-            // An operator who has installed only the abandoned branch has approved no change of the other.
-            for (bank, member) in &mut record.members {
-                if let Some(own) = own_record.members.get(bank).filter(|&own| own != member) {
+            // An operator who has installed only the abandoned branch has approved no change of the other,
+            // and must not seem to by its revision's number.
+            let is_ancestor = newest_record.includes_record(own_record.get_id());
+            for (bank, member) in record.members.iter_mut().filter(|_| !is_ancestor) {
+                if let Some(own) = own_record.members.get(bank).filter(|&own| own != member)
+                    && !(member.is_successor(own, own_record.revision)
+                        && member.lender_from.max(member.lender_until) > own_record.revision)
+                {
                     (member.lender_from, member.lender_until) = match member.role {
                         MemberRole::Lender => {
                             (topology.revision, own.lender_until.max(member.lender_until))
@@ -60,9 +69,6 @@ impl Authority {
             };
             let certificates = topology.list_endpoints().map(read_certificate);
             certificates.collect::<Result<Certificates, DeployError>>()
-        })?;
-        let ca_certificates = files::read_text(&newest.path.join(CA_CERTIFICATE_FILE))?;
-        let path = self.bundle.path.join(CA_CERTIFICATE_FILE);
-        files::write_file(&path, &ca_certificates, Access::Public)
+        })
     }
 }

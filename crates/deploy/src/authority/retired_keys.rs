@@ -2,18 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bulwark_types::{ids::NodeId, topology::Topology};
 
-use crate::{
-    DeployError,
-    error::WithPath,
-    files::{self, Access},
-};
+use crate::{DeployError, PublicBundle, error::WithPath, files};
 
-/// In the authority's directory: a JSON array of keys and TLS key digests, as the topology spells them.
+/// In the bundle, and up to 28eb9ef9 in the authority's directory: a JSON array of keys and TLS key digests, as the topology spells them.
 const RETIRED_KEY_FILE: &str = "retired-keys.json";
 
 fn list_key_owners(topology: &Topology) -> BTreeMap<String, NodeId> {
@@ -33,47 +29,51 @@ fn list_key_owners(topology: &Topology) -> BTreeMap<String, NodeId> {
     owners
 }
 
-fn read_retired_keys(directory: &Path) -> Result<BTreeSet<String>, DeployError> {
-    let path = directory.join(RETIRED_KEY_FILE);
-    match path.try_exists().with_path(&path)? {
-        true => files::read_json(&path),
-        false => Ok(BTreeSet::new()),
-    }
-}
+pub(super) struct RetiredKeys(BTreeSet<String>);
 
-/// Fails if `next` adds a key to `previous` that the authority in `directory` has retired.
-pub(super) fn check_new_keys(
-    directory: &Path,
-    previous: &Topology,
-    next: &Topology,
-) -> Result<(), DeployError> {
-    let (retired_keys, previous_owners) =
-        (read_retired_keys(directory)?, list_key_owners(previous));
-    for (key, node) in list_key_owners(next) {
-        if retired_keys.contains(&key) && !previous_owners.contains_key(&key) {
-            return Err(DeployError::Invalid(format!(
-                "the request of {node} has a key that an earlier revision has retired; delete that request"
-            )));
+impl RetiredKeys {
+    /// Returns the keys that the authority's `directory` or any of `bundles` lists.
+    pub fn load<'a>(
+        directory: &Path,
+        bundles: impl IntoIterator<Item = &'a PublicBundle>,
+    ) -> Result<Self, DeployError> {
+        let mut keys = BTreeSet::new();
+        let paths = (bundles.into_iter()).map(|bundle| bundle.path.join(RETIRED_KEY_FILE));
+        for path in paths.chain([directory.join(RETIRED_KEY_FILE)]) {
+            if path.try_exists().with_path(&path)? {
+                keys.extend(files::read_json::<Vec<String>>(&path)?);
+            }
         }
+        Ok(Self(keys))
     }
-    Ok(())
-}
 
-/// Records the keys that the processes of `next` had only in `previous`. A removed bank may return with its keys.
-pub(super) fn record_retired_keys(
-    directory: &Path,
-    previous: &Topology,
-    next: &Topology,
-) -> Result<(), DeployError> {
-    let (mut retired_keys, next_owners) = (read_retired_keys(directory)?, list_key_owners(next));
-    for (key, node) in list_key_owners(previous) {
-        if next.get_endpoint(node).is_some() && !next_owners.contains_key(&key) {
-            retired_keys.insert(key);
+    /// Fails if `next` adds a retired key to `previous`. Retires the keys that the processes of `next` had only in
+    /// `previous`. A removed bank may return with its keys.
+    pub fn apply_revision(
+        &mut self,
+        previous: &Topology,
+        next: &Topology,
+    ) -> Result<(), DeployError> {
+        let (previous_owners, next_owners) = (list_key_owners(previous), list_key_owners(next));
+        for (key, node) in &next_owners {
+            if self.0.contains(key) && !previous_owners.contains_key(key) {
+                return Err(DeployError::Invalid(format!(
+                    "the request of {node} has a key that an earlier revision has retired; delete that request"
+                )));
+            }
         }
+        for (key, node) in previous_owners {
+            if next.get_endpoint(node).is_some() && !next_owners.contains_key(&key) {
+                self.0.insert(key);
+            }
+        }
+        Ok(())
     }
-    files::write_json(
-        &directory.join(RETIRED_KEY_FILE),
-        &retired_keys,
-        Access::Public,
-    )
+
+    /// Returns the path in `bundle`, and the content.
+    pub fn build_file(&self, bundle: &PublicBundle) -> Result<(PathBuf, String), DeployError> {
+        let path = bundle.path.join(RETIRED_KEY_FILE);
+        let content = files::encode_json(&self.0).with_path(&path)?;
+        Ok((path, content))
+    }
 }

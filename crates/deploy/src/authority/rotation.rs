@@ -1,7 +1,5 @@
 //! The authority's part of a rotation, in three revisions: all processes accept the next keys and
 //! CA, then use them, and then refuse the former ones.
-//!
-//! Each step writes the topology last, and can be repeated if it is interrupted before that.
 
 use std::{
     collections::BTreeMap,
@@ -12,13 +10,12 @@ use std::{
 
 use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
 use bulwark_types::{
-    config::CA_CERTIFICATE_FILE,
-    ids::NodeId,
-    topology::{Rotation, Topology},
+    ids::{NodeId, compute_sha256},
+    topology::{Endpoint, Rotation, Topology},
 };
 use rcgen::SubjectPublicKeyInfo;
 
-use super::{Authority, CA_KEY_FILE, record::load_record_key, retired_keys::check_new_keys};
+use super::{Authority, issuer::ROTATION_DIRECTORY};
 use crate::{
     DeployError, RotationRequest,
     error::WithPath,
@@ -27,9 +24,6 @@ use crate::{
     pem_file,
     process_rotation::NextKey,
 };
-
-/// Has the next CA's key, and a certificate for each next TLS key.
-const ROTATION_DIRECTORY: &str = "rotation";
 
 impl Authority {
     /// Publishes a revision in which every process has a new certificate for its key.
@@ -53,33 +47,22 @@ impl Authority {
         requests: &[RotationRequest],
         has_new_ca: bool,
     ) -> Result<(), DeployError> {
-        self.publish_revision(|topology, record| {
+        self.publish_successor(&self.bundle, |topology, _, ca_certificates| {
             check_phase(topology, None)?;
+            let issuer = self.load_issuer(topology, CERTIFICATE_VALIDITY)?;
             let directory = self.directory.join(ROTATION_DIRECTORY);
             if directory.exists() {
                 fs::remove_dir_all(&directory).with_path(&directory)?;
             }
-            let issuer = self.load_issuer(CERTIFICATE_VALIDITY)?;
             let mut rotation = Rotation::default();
             for request in requests {
                 self.insert_next_key(topology, &issuer, &mut rotation, request)?;
             }
             topology.rotation = Some(rotation);
-            // These checks precede the new CA, which is published before the topology.
-            topology.validate()?;
-            check_new_keys(&self.directory, &self.bundle.read_topology()?, topology)?;
-            let mut ca_certificates = issuer.certificate_pem;
+            ca_certificates.truncate(1);
             if has_new_ca {
-                let next_issuer = certificates::Authority::create()?;
-                files::write_file(
-                    &directory.join(CA_KEY_FILE),
-                    &next_issuer.key_pem,
-                    Access::Private,
-                )?;
-                ca_certificates += &next_issuer.certificate_pem;
-                (record.authority_keys).insert(load_record_key(&directory)?.get_public_key());
+                ca_certificates.push(self.create_next_ca()?);
             }
-            self.publish_ca_certificates(&ca_certificates)?;
             Ok(BTreeMap::new())
         })
     }
@@ -88,38 +71,23 @@ impl Authority {
     pub fn switch_rotation(&self) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
             check_phase(topology, Some(false))?;
-            let next_key_file = self.directory.join(ROTATION_DIRECTORY).join(CA_KEY_FILE);
-            if next_key_file.exists() {
-                let key = zeroize::Zeroizing::new(files::read_text(&next_key_file)?);
-                files::write_file(&self.directory.join(CA_KEY_FILE), &key, Access::Private)?;
-            }
             let rotation = topology.rotation.take().unwrap_or_default();
-            let certificates = self.reissue_certificates(topology, CERTIFICATE_VALIDITY, |node| {
-                (rotation.tls_key_digests.contains_key(&node))
-                    .then(|| self.get_next_certificate_file(node))
-            });
+            let next_digests = rotation.tls_key_digests.clone();
             topology.switch_keys(rotation);
-            certificates
+            self.reissue_certificates(topology, CERTIFICATE_VALIDITY, |node| {
+                (next_digests.contains_key(&node)).then(|| self.get_next_certificate_file(node))
+            })
         })
     }
 
     /// Publishes a revision that refuses the former keys and CA.
     pub fn finish_rotation(&self) -> Result<(), DeployError> {
-        self.publish_revision(|topology, record| {
+        self.publish_successor(&self.bundle, |topology, _, ca_certificates| {
             check_phase(topology, Some(true))?;
-            record.authority_keys = [load_record_key(&self.directory)?.get_public_key()].into();
             topology.rotation = None;
-            self.publish_ca_certificates(&self.load_issuer(CERTIFICATE_VALIDITY)?.certificate_pem)?;
+            ca_certificates.drain(..ca_certificates.len() - 1);
             Ok(BTreeMap::new())
         })
-    }
-
-    fn publish_ca_certificates(&self, text: &str) -> Result<(), DeployError> {
-        files::write_file(
-            &self.bundle.path.join(CA_CERTIFICATE_FILE),
-            text,
-            Access::Public,
-        )
     }
 
     fn get_next_certificate_file(&self, node: NodeId) -> PathBuf {
@@ -202,11 +170,17 @@ impl Authority {
         validity: Duration,
         get_next_file: impl Fn(NodeId) -> Option<PathBuf>,
     ) -> Result<BTreeMap<NodeId, String>, DeployError> {
-        let issuer = self.load_issuer(validity)?;
-        let reissue_certificate = |(node, _)| {
+        let issuer = self.load_issuer(topology, validity)?;
+        let reissue_certificate = |(node, endpoint): (_, &Endpoint)| {
             let path =
                 get_next_file(node).unwrap_or_else(|| self.bundle.get_certificate_file(node));
             let key = pem_file::read_certificates(&path)?.remove(0).public_key;
+            if compute_sha256(&key) != endpoint.tls_key_digest {
+                return Err(
+                    "it is for another key than the topology lists; restore its newest copy",
+                )
+                .with_path(&path);
+            }
             let key = SubjectPublicKeyInfo::from_der(&key).with_path(&path)?;
             Ok((node, issuer.sign_key(node, &key)?))
         };

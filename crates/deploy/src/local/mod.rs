@@ -89,7 +89,7 @@ impl LocalCluster {
                 }
             }
         }
-        cluster.authority.bundle.read_record()?;
+        cluster.authority.bundle.read_current_record()?;
         let has_record =
             |node| (cluster.get_process_directory(node).path.join(RECORD_FILE)).exists();
         if !topology.list_endpoints().all(|(node, _)| has_record(node)) {
@@ -149,6 +149,7 @@ impl LocalCluster {
             .map_err(|_| "the cluster is already running"))
         .with_path(&directory)?;
         let authority = Authority::open(&directory.join(AUTHORITY_DIRECTORY))?;
+        authority.lock_directory()?;
         let topology = Arc::new(authority.bundle.read_topology()?);
         let launcher = Launcher::new("bulwark");
         let manifest = build_manifest(&directory, &topology, &launcher.binary)?;

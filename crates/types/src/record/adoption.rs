@@ -60,6 +60,11 @@ pub enum AdoptionError {
         "shard {0} has jobs, and no copy has a forwarding rule for it; use newer copies, or run the former release until every shard serves"
     )]
     UnreachableJobs(ShardId),
+    /// A rule would undo a part of those moves.
+    #[error(
+        "a copy has a forwarding rule that the record lacks, and slots have moved or a shard has retired since the adoption; use the copies of that adoption"
+    )]
+    LaterMoves,
     /// One of the two belongs to another cluster.
     #[error("the cluster record has another key for group {0} than the shard's log")]
     OtherGroupKey(GroupId),
@@ -102,7 +107,13 @@ impl ClusterRecord {
                 rules.push(copy);
             }
         }
+        let previous_slots = self.slots.clone();
         self.slots.adopt_rules(&rules, revision);
+        if self.slots != previous_slots
+            && (previous_slots.has_own_moves() || !self.retirements.is_empty())
+        {
+            return Err(AdoptionError::LaterMoves);
+        }
         let used_shards = self.slots.list_used_shards();
         if let Some(&shard) = used_shards.iter().find(|shard| !facts.contains_key(shard)) {
             return Err(AdoptionError::MissingShard(shard));

@@ -90,7 +90,7 @@ impl NoBookStatement {
 impl Member {
     /// Returns whether this entry can follow `previous`, from a record with `previous_revision`. A change of
     /// role must be dated after that revision, or an earlier approval or statement would count for it.
-    pub(super) fn is_successor(&self, previous: &Self, previous_revision: u64) -> bool {
+    pub fn is_successor(&self, previous: &Self, previous_revision: u64) -> bool {
         let is_change_dated = match (
             previous.role == MemberRole::Lender,
             self.role == MemberRole::Lender,

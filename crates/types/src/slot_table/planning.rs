@@ -9,6 +9,9 @@ impl SlotTable {
     /// Appends the moves of record `revision` that give every key the owners which the logged `rules` of
     /// each shard gave it. A repeated call adds the rules that an outdated copy of a log lacked.
     pub fn adopt_rules(&mut self, rules: &BTreeMap<ShardId, Vec<ForwardingRule>>, revision: u64) {
+        if (rules.iter()).all(|(&source, rules)| self.has_forwarding_rules(source, rules)) {
+            return;
+        }
         // A shard forwarded only to shards that follow it in this order, and by its first matching rule.
         let mut sources = Vec::from_iter(rules.keys().copied());
         sources.sort_by_key(|source| !self.first_owners.contains(source));
