@@ -7,7 +7,7 @@ use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{BankId, GroupId, NodeId, ShardId},
-    record::{LoggedFacts, MemberRole, RECORD_FILE},
+    record::{AdoptedRecovery, LoggedFacts, MemberRole, RECORD_FILE},
     slot_table::ForwardingRule,
 };
 
@@ -207,4 +207,26 @@ fn repeated_adoption_moves_no_key_to_a_retired_shard() {
     authority.adopt_cluster(&build_facts(500_000)).unwrap();
     assert!(authority.adopt_cluster(&build_facts(600_000)).is_err());
     assert_eq!(authority.bundle.read_record().unwrap().slots, slots);
+}
+
+#[test]
+fn repeated_adoption_of_an_older_copy_forgets_no_recovery() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    fs::remove_file(authority.bundle.path.join(RECORD_FILE)).unwrap();
+    let recovery = AdoptedRecovery {
+        last_kept: Default::default(),
+        next_term: 7,
+    };
+    for recoveries in [vec![recovery], Vec::new()] {
+        let facts = LoggedFacts {
+            recoveries,
+            ..LoggedFacts::default()
+        };
+        authority
+            .adopt_cluster(&[(ShardId(0), facts)].into())
+            .unwrap();
+        let record = authority.bundle.read_record().unwrap();
+        assert_eq!(record.adopted_recoveries[&ShardId(0)], [recovery]);
+    }
 }

@@ -85,10 +85,14 @@ impl ClusterRecord {
         let mut rules = BTreeMap::<_, Vec<_>>::new();
         for (&shard, facts) in facts {
             rules.insert(shard, facts.forwarding_rules.clone());
-            match facts.recoveries.is_empty() {
-                true => self.adopted_recoveries.remove(&shard),
-                false => (self.adopted_recoveries).insert(shard, facts.recoveries.clone()),
-            };
+            // An older copy lacks the later recoveries.
+            let recorded_recoveries = self.adopted_recoveries.get(&shard);
+            if !recorded_recoveries
+                .map_or(&[][..], Vec::as_slice)
+                .starts_with(&facts.recoveries)
+            {
+                (self.adopted_recoveries).insert(shard, facts.recoveries.clone());
+            }
             for (&group, &key) in &facts.group_keys {
                 self.group_keys.entry(group).or_insert(key);
             }
