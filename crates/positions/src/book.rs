@@ -270,6 +270,11 @@ impl Book {
         self.check_totals(control.totals.map(Some))
     }
 
+    /// Checks that `totals` are the sums over the rows, and not only those over the loans.
+    pub(crate) fn check_row_sums(&self, totals: [i128; VALUE_COUNT]) -> Result<(), BookError> {
+        self.totals.check_sums(totals.map(Some), false)
+    }
+
     /// Checks each total that is stated. An unreadable amount counts as 0.
     pub(crate) fn check_totals(
         &self,

@@ -21,11 +21,13 @@ mod error;
 mod future_books;
 mod health;
 mod hosts;
+mod inlined_views;
 mod keys;
 mod layout;
 mod lineage;
 mod loan_query;
 mod mirror;
+mod newest_as_of;
 mod node_tree;
 mod numeric_ids;
 mod plans;
@@ -57,6 +59,7 @@ use self::{
     health::{HealthChecker, HostList},
     hosts::Hosts,
     mirror::Mirror,
+    newest_as_of::NewestAsOfFile,
     timing::{DEFAULT_SNAPSHOT_INTERVAL, POLL_INTERVAL, RETRY_DELAY},
 };
 use crate::{
@@ -87,6 +90,7 @@ struct SourceContext {
     snapshot_interval: Duration,
     data_directory: PathBuf,
     future_books: FutureBookFile,
+    newest_as_of: Arc<NewestAsOfFile>,
     /// Leaves `data_directory` unchanged.
     is_dry_run: bool,
 }
@@ -133,6 +137,7 @@ impl SourceContext {
             snapshot_interval,
             data_directory: data_directory.to_owned(),
             future_books: FutureBookFile::open(data_directory)?,
+            newest_as_of: NewestAsOfFile::open(data_directory)?.into(),
             is_dry_run: false,
         })
     }

@@ -14,9 +14,13 @@ use super::{
     catalog::{Dependency, ObjectKind, check_collation_versions, format_array, list_used_columns},
     connection::{Connection, DISABLE_TRANSACTION_TIMEOUT, format_settings},
     determinism::{check_determinism, list_used_virtual_columns},
+    inlined_views::inline_views,
     keys::{Key, derive_keys},
     layout::Layout,
-    loan_query::{ReadStrategy, format_null_id_condition},
+    loan_query::{
+        ReadStrategy, UNKNOWN_LOAN_IDS, format_null_id_condition, format_query_for_all_loans,
+        format_query_for_each_loan,
+    },
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
 };
 use crate::config::PostgresqlConfig;
@@ -33,6 +37,7 @@ const MAX_KEY_BYTE_COUNT: u32 = 2000;
 const FIRST_USER_OID: u32 = 16_384;
 /// Delimits the bodies of the installed functions.
 const DOLLAR_QUOTE: &str = "$bulwark$";
+const INLINED_VIEWS_KEY: &str = "inlined_views";
 const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config node.toml` prints";
 /// The row triggers that fire after every `INSERT`, `UPDATE` and `DELETE`, whatever the session's role.
 const TRIGGER_QUERY: &str = "
@@ -49,6 +54,7 @@ pub struct ChangeLog<'a> {
     /// The tables that the relation names. A change of one without keys needs a snapshot.
     tables: Vec<(&'a Dependency, BTreeSet<Key>)>,
     reads_date: bool,
+    inlined_views: Option<[String; 2]>,
     /// The table's OID and the number of each column that the fingerprint covers.
     columns: BTreeSet<(u32, i16)>,
 }
@@ -100,10 +106,13 @@ impl<'a> ChangeLog<'a> {
         let tables = (objects.into_iter())
             .filter(|object| object.kind == ObjectKind::Table && object.oid == object.root_oid)
             .map(|table| (table, keys.remove(&table.oid).unwrap_or_default()));
+        let tables = Vec::from_iter(tables);
         let change_log = Self {
             layout,
             schema: &config.change_log_schema,
-            tables: tables.collect(),
+            inlined_views: (inline_views(connection, layout, &tables).await?)
+                .filter(|views| !views[0].contains(DOLLAR_QUOTE)),
+            tables,
             reads_date,
             columns: (used_columns
                 .iter()
@@ -244,6 +253,24 @@ impl<'a> ChangeLog<'a> {
                 branch.format_sample_query("$2")
             )
         });
+        let column_count = layout.columns.cells.len() + 2;
+        let join_columns = |format_column: fn(usize) -> String| {
+            Vec::from_iter((1..=column_count).map(format_column)).join(", ")
+        };
+        let format_inlined_query = |loan_ids| {
+            Some(format_query_for_each_loan(
+                layout,
+                loan_ids,
+                Some(self.inlined_views.as_ref()?),
+            ))
+        };
+        let inlined_read = format_inlined_query("$1").map_or("RETURN".into(), |query| {
+            let names = join_columns(|number| format!("cell_{number}"));
+            format!("RETURN QUERY SELECT ARRAY[{names}] FROM ({query}) AS cells ({names})")
+        });
+        let mut definition = self.build_definition();
+        // Agents need no new installation after a change of these, but then use another query.
+        definition[INLINED_VIEWS_KEY] = json!(self.inlined_views);
         let table_names =
             (self.tables.iter()).map(|(table, _)| escape_literal(&table.quote_name()));
         fill_template(
@@ -261,30 +288,36 @@ impl<'a> ChangeLog<'a> {
                 ("has_null_loan_id", &format_null_id_condition(layout)),
                 (
                     "query_for_each_loan",
-                    &ReadStrategy::EachLoan.format_query(layout, "loan_ids"),
+                    &format_query_for_each_loan(layout, "loan_ids", None),
                 ),
                 (
                     "query_for_all_loans",
-                    &ReadStrategy::AllLoans.format_query(layout, "loan_ids"),
+                    &format_query_for_all_loans(layout, "loan_ids"),
+                ),
+                ("inlined_read", &inlined_read),
+                (
+                    "inlined_query",
+                    &escape_literal(&format_inlined_query(UNKNOWN_LOAN_IDS).unwrap_or_default()),
+                ),
+                (
+                    "array_elements",
+                    &join_columns(|number| format!("cells[{number}]")),
                 ),
                 ("branch_samples", &String::from_iter(branch_samples)),
                 ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ("retention_seconds", &CHANGE_RETENTION.as_secs().to_string()),
-                (
-                    "definition",
-                    &escape_literal(&self.build_definition().to_string()),
-                ),
+                ("definition", &escape_literal(&definition.to_string())),
             ],
         )
     }
 
     /// Fails unless the change log is installed and complete. Returns the query for the fingerprint
-    /// that changes if it may no longer be so.
+    /// that changes if it may no longer be so, and the strategy for reads.
     pub async fn check_installation(
         &self,
         connection: &Connection,
         relation_setting: &str,
-    ) -> Result<String> {
+    ) -> Result<(String, ReadStrategy)> {
         let (schema, relation, dependencies) = (
             self.schema,
             &self.layout.relation,
@@ -342,10 +375,16 @@ impl<'a> ChangeLog<'a> {
         } else {
             "NULL"
         };
-        Ok(format!(
+        let fingerprint_query = format!(
             "SELECT concat_ws(' ', {date}, to_regclass({})::oid, {schema}.get_fingerprint('{relations}', '{functions}', '{tables}', '{numbers}', '{types}'))",
             escape_literal(relation_setting)
-        ))
+        );
+        let has_current_views = self.inlined_views.is_some()
+            && installed[INLINED_VIEWS_KEY] == json!(self.inlined_views);
+        let strategy =
+            ReadStrategy::select(connection, self.layout, has_current_views.then_some(schema))
+                .await?;
+        Ok((fingerprint_query, strategy))
     }
 }
 

@@ -3,7 +3,7 @@
 //! Invariant: the book equals the relation as the cursor's snapshot sees it. A read returns the current
 //! rows of every loan that a transaction outside that snapshot has changed, so it can be repeated.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use postgres_protocol::escape::escape_literal;
@@ -14,10 +14,11 @@ use super::{
     branch_samples::BranchSamples,
     columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_summand, parse_units},
     connection::{Connection, format_settings},
-    control::{Control, ControlQuery, Expiry},
+    control::{Control, ControlQuery, Expiry, parse_milliseconds},
     copy::build_row,
     hosts::Host,
     loan_query::ReadStrategy,
+    newest_as_of::{NewestAsOfFile, check_order},
     timing::READ_TIMEOUT,
     units::check_units,
     unusable_amounts::UnusableAmounts,
@@ -54,6 +55,7 @@ pub struct Cursor {
     pub expiry: Option<Expiry>,
     pub stored_as_of: Option<bulwark_types::time::Timestamp>,
     pub max_age: Duration,
+    pub newest_as_of: Arc<NewestAsOfFile>,
     pub expected_means: ExpectedMeans,
 }
 
@@ -72,28 +74,20 @@ impl Changes {
         self.rows.len()
     }
 
-    /// As in a book, an amount's sum can be over the rows or over the loans. NULL counts as 0.
+    /// Each row must have its whole loan's amounts, so the sums are over the rows. NULL counts as 0.
     fn matches_subtotal(&self, subtotal: &SimpleQueryRow) -> bool {
         let loans = self.group_rows();
         let get_expected =
             |index| (subtotal.get(CELL_OFFSET + index).and_then(parse_units)).unwrap_or(0);
-        let sum_cells = |index: usize, rows_per_loan| {
-            let rows = loans
-                .values()
-                .flat_map(|rows| rows.iter().take(rows_per_loan));
-            rows.fold(0_i128, |sum, cells| {
+        let rows = Vec::from_iter(loans.values().flatten());
+        let sum_cells = |index: usize| {
+            (rows.iter()).fold(0_i128, |sum, cells| {
                 sum.saturating_add(parse_summand(cells[index]))
             })
         };
-        let row_count: usize = loans.values().map(Vec::len).sum();
-        get_expected(1) == row_count as i128 * UNITS_PER_CENT
-            && [1, usize::MAX].into_iter().any(|rows_per_loan| {
-                // `parse_units` truncates each cell by less than one unit.
-                (1..HOLDER_OFFSET).all(|index| {
-                    get_expected(1 + index).abs_diff(sum_cells(index, rows_per_loan))
-                        <= row_count as u128
-                })
-            })
+        get_expected(1) == rows.len() as i128 * UNITS_PER_CENT
+            // `parse_units` truncates each cell by less than one unit.
+            && (1..HOLDER_OFFSET).all(|index| get_expected(1 + index).abs_diff(sum_cells(index)) <= rows.len() as u128)
     }
 
     /// Returns the cells of all current rows of each changed loan.
@@ -117,8 +111,8 @@ impl Changes {
 }
 
 impl Cursor {
-    /// Reads the changes in one round trip. After an error that is neither transient nor a
-    /// [`SubtotalMismatch`], the book needs a snapshot.
+    /// Reads the changes in one round trip. After an error that is not transient, a [`SubtotalMismatch`]
+    /// or an [`super::newest_as_of::EarlierAsOf`], the book needs a snapshot.
     pub async fn read_changes(
         &self,
         host: &Host,
@@ -131,13 +125,13 @@ impl Cursor {
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
-            self.strategy == ReadStrategy::EachLoan,
+            self.strategy as u8,
             ", NULL".repeat(self.cell_count),
             (self.control_query.as_ref())
                 .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
             self.fingerprint_query
         );
-        let started_at = Instant::now();
+        let (started_at, newest_as_of) = (Instant::now(), self.newest_as_of.get_newest());
         let mut all_rows =
             (host.run_hedged(connection, &statements).await).with_context(|| host.label.clone())?;
         ensure!(
@@ -177,11 +171,29 @@ impl Cursor {
                 .transpose()?,
             started_at,
         };
+        if let Some(control) = &changes.control {
+            control.build_expiry(started_at, self.max_age)?;
+            check_order(control.as_of, newest_as_of)?;
+        }
+        // The book's `as_of` is the least of its loans'.
+        if let Some(as_of) =
+            (subtotal.as_ref()).and_then(|row| parse_milliseconds(row.get(CELL_OFFSET)?))
+        {
+            check_order(as_of, newest_as_of)?;
+        }
         ensure!(
             subtotal.is_none_or(|row| changes.matches_subtotal(&row)),
             SubtotalMismatch
         );
         Ok(changes)
+    }
+
+    /// Records a stored `as_of` of the book, which must be done before the book is used.
+    pub async fn record_as_of(&self) -> Result<()> {
+        match self.expiry {
+            Some(expiry) => self.newest_as_of.record_as_of(expiry.as_of).await,
+            None => Ok(()),
+        }
     }
 
     /// `changes` must have been read with this cursor or an earlier one. After an error, `book` is unusable.
@@ -206,8 +218,8 @@ impl Cursor {
         ensure!(!book.is_empty(), "the relation has no rows");
         if let Some(control) = &changes.control {
             control.check_book(book, &self.unusable_amounts)?;
-            self.expiry = Some(control.build_expiry(changes.started_at, self.max_age)?);
-            self.stored_as_of = control.has_stored_as_of().then_some(control.as_of);
+            let expiry = control.build_expiry(changes.started_at, self.max_age)?;
+            self.expiry = control.has_stored_as_of().then_some(expiry);
         }
         check_units(book, self.expected_means)?;
         self.branch_samples.check_units()?;

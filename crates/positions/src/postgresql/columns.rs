@@ -154,11 +154,16 @@ pub fn parse_summand(text: &str) -> i128 {
 }
 
 /// Returns the SQL of the sum of `cell`, which is from [`Columns::take_amounts`], by the rule of [`parse_summand`].
-pub fn format_sum(cell: &str) -> String {
-    match cell.contains("::numeric") {
-        true => format!("coalesce(sum({cell}) FILTER (WHERE abs({cell}) < {MAX_SUMMED_CENTS}), 0)"),
-        false => format!("coalesce(sum({cell}), 0)"),
-    }
+/// It counts once for each of the loan's rows, of which there are `source.row_count`.
+pub fn format_row_sum(cell: &str) -> String {
+    let condition = match cell.contains("::numeric") {
+        true => format!("abs({cell}) < {MAX_SUMMED_CENTS}"),
+        false => "true".into(),
+    };
+    // Only a joint loan costs a multiplication.
+    format!(
+        "(coalesce(sum({cell}) FILTER (WHERE {condition}), 0) + coalesce(sum({cell} * (source.row_count::numeric - 1)) FILTER (WHERE source.row_count > 1 AND {condition}), 0))"
+    )
 }
 
 /// Parses the text of any number of cents, truncated to [`UNITS_PER_CENT`].

@@ -13,7 +13,7 @@ use tokio_postgres::SimpleQueryRow;
 
 use super::{
     catalog::{Column, Relation},
-    columns::{Columns, LoanColumns, UNITS_PER_CENT, format_sum, parse_cents, parse_units},
+    columns::{Columns, LoanColumns, UNITS_PER_CENT, format_row_sum, parse_cents, parse_units},
     unusable_amounts::{UnitSums, UnusableAmounts},
 };
 use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
@@ -33,12 +33,14 @@ pub struct Control {
     read_at: Timestamp,
     row_count: u64,
     totals: UnitSums,
+    /// The totals have a joint loan once for each of its rows. Otherwise they may also have it once.
+    sums_rows: bool,
 }
 
 /// When a book exceeds `max_age_seconds`, by the server's clock or the agent's.
 #[derive(Clone, Copy)]
 pub struct Expiry {
-    as_of: Timestamp,
+    pub as_of: Timestamp,
     read_at: (Timestamp, Instant),
     max_age: Duration,
 }
@@ -65,16 +67,13 @@ impl ControlQuery {
             as_of.type_name
         );
         columns.take_column("row_count")?;
-        let sums = [vec!["source.row_count".into()], columns.take_amounts()?].concat();
+        let amounts = columns.take_amounts()?;
         let loan_id = columns.take_column("loan_id").ok();
-        let mut cells = match &loan_id {
-            None => [vec![format_milliseconds("source.as_of")], sums].concat(),
+        let (as_of, row_count, sums) = match &loan_id {
+            None => ("source.as_of", "source.row_count", amounts),
             Some(column) if column.type_name == loan_columns.loan_id_type => {
-                let as_of = format_milliseconds("min(source.as_of)");
-                [as_of]
-                    .into_iter()
-                    .chain(sums.iter().map(|cell| format_sum(cell)))
-                    .collect()
+                let sums = amounts.iter().map(|cell| format_row_sum(cell)).collect();
+                ("min(source.as_of)", "sum(source.row_count)", sums)
             }
             Some(column) => bail!(
                 "the column loan_id has the type {}, expected {}",
@@ -82,7 +81,8 @@ impl ControlQuery {
                 loan_columns.loan_id_type
             ),
         };
-        cells[1..].iter_mut().for_each(|cell| *cell += "::text");
+        let mut cells = vec![format_milliseconds(as_of), format!("{row_count}::text")];
+        cells.extend(sums.iter().map(|sum| format!("{sum}::text")));
         cells.resize(loan_columns.cells.len(), "NULL::text".into());
         let (now, cells, name) = (
             format_milliseconds("now()"),
@@ -120,6 +120,7 @@ impl ControlQuery {
                 .and_then(|text| parse_cents(text)?.try_into().ok()))
             .with_context(|| describe_cell("row_count"))?,
             totals,
+            sums_rows: self.subtotal_cells.is_some(),
         })
     }
 }
@@ -151,7 +152,6 @@ impl Control {
         Ok(expiry)
     }
 
-    /// The record can sum the rows or the loans.
     pub fn check_book(&self, book: &Book, unusable_amounts: &UnusableAmounts) -> Result<()> {
         let [by_rows, by_loans] = unusable_amounts.get_totals().map(|unusable_totals| {
             let get_cents = |index: usize| {
@@ -160,13 +160,18 @@ impl Control {
                     .saturating_add(UNITS_PER_CENT / 2)
                     .div_euclid(UNITS_PER_CENT)
             };
-            book.check_control(&ControlRecord {
+            let record = ControlRecord {
                 as_of: self.as_of,
                 row_count: self.row_count,
                 totals: std::array::from_fn(get_cents),
-            })
+            };
+            book.check_control(&record)?;
+            match self.sums_rows {
+                true => book.check_row_sums(record.totals),
+                false => Ok(()),
+            }
         });
-        by_rows.or(by_loans).context(
+        (if self.sums_rows { by_rows } else { by_rows.or(by_loans) }).context(
             "the relation differs from control_relation, which must change in the same transaction as the loans",
         )
     }

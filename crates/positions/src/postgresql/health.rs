@@ -112,7 +112,11 @@ impl HealthChecker {
                 Vec::from_iter(context.hosts.list.iter().map(|host| host.address.clone()));
             let stored = Timelines::load_file(&context.data_directory)?;
             let mut timelines = stored.clone();
-            timelines.record_servers(&servers, &addresses);
+            timelines.record_servers(
+                &servers,
+                &addresses,
+                context.config.mode == PostgresqlMode::Follow,
+            );
             if timelines != stored && !context.is_dry_run {
                 timelines.save_file(&context.data_directory)?;
             }

@@ -88,6 +88,31 @@ impl Key {
     }
 }
 
+/// Returns the SQL condition that a row leads to the loan with the ID `loan_id` by one of its table's `keys`.
+/// Returns `None` unless all start with a join of the same expressions, since no index would serve the condition.
+pub fn format_row_filter(keys: &BTreeSet<Key>, loan_id: &str) -> Option<String> {
+    let expressions = &keys.first()?.expressions;
+    let format_query = |key: &Key| {
+        (!key.joins.is_empty() && key.expressions == *expressions).then(|| {
+            key.joins
+                .iter()
+                .rfold(format!("SELECT {loan_id}"), |query, join| {
+                    let (inputs, outputs) = (join.inputs.join(", "), join.outputs.join(", "));
+                    format!(
+                        "SELECT {inputs} FROM {} AS joined WHERE ({outputs}) IN ({query})",
+                        join.table
+                    )
+                })
+        })
+    };
+    let queries = keys.iter().map(format_query).collect::<Option<Vec<_>>>()?;
+    Some(format!(
+        "({}) IN ({})",
+        expressions.join(", "),
+        queries.join(" UNION ALL ")
+    ))
+}
+
 /// Returns, by OID, the keys of each table all of whose scans lead to the `loan_id` of one of `relation_oids`.
 pub fn derive_keys(
     definitions: &Definitions,

@@ -1,71 +1,117 @@
-//! The queries by which the installed `read_changes` reads the changed loans again, and the choice between them.
+//! The queries by which the installed `read_changes` reads the changed loans again, and the choice among them.
 
 use anyhow::Result;
 
 use super::{connection::Connection, layout::Layout, plans::explain_query, timing::READ_TIMEOUT};
 
-/// Equal estimates favor [`ReadStrategy::EachLoan`], whose time does not grow with the book.
+/// For `EXPLAIN`. The planner assumes 10 elements, as for the parameter of a generic plan.
+pub const UNKNOWN_LOAN_IDS: &str = "(SELECT NULL::text[])";
+/// Similar estimates favor [`ReadStrategy::EachLoan`], which is the simplest.
 const MIN_COST_RATIO: f64 = 2.0;
 
-/// Both return the same rows.
+/// All return the same rows. The value is the second argument of `read_changes`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ReadStrategy {
     /// Only an `=` with one ID reaches a subquery that groups by `loan_id`.
-    EachLoan,
+    EachLoan = 0,
     /// Runs a subquery that no condition on `loan_id` reaches once, instead of once for each loan.
-    AllLoans,
+    AllLoans = 1,
+    /// Reads each loan through [`super::inlined_views`].
+    Inlined = 2,
 }
 
 impl ReadStrategy {
-    /// Returns the strategy whose plan is cheaper. Needs a transaction.
-    pub async fn select(connection: &Connection, layout: &Layout) -> Result<Self> {
+    /// Returns the strategy whose plan is cheapest. `inlined_schema` is that of the change log, if that has
+    /// the current text of the views. Needs a transaction.
+    pub async fn select(
+        connection: &Connection,
+        layout: &Layout,
+        inlined_schema: Option<&str>,
+    ) -> Result<Self> {
         let statements = "SAVEPOINT strategy; SET LOCAL enable_seqscan = off";
         connection.run_statements(statements, READ_TIMEOUT).await?;
-        let estimate_cost = async |strategy: Self| {
-            // The planner assumes 10 elements, as for the parameter of a generic plan.
-            let query = strategy.format_query(layout, "(SELECT NULL::text[])");
-            anyhow::Ok(explain_query(connection, &query).await?.total_cost)
-        };
-        let ratio = estimate_cost(Self::EachLoan).await? / estimate_cost(Self::AllLoans).await?;
-        (connection.run_statements("ROLLBACK TO strategy", READ_TIMEOUT)).await?;
-        Ok(match ratio > MIN_COST_RATIO {
-            true => Self::AllLoans,
-            false => Self::EachLoan,
-        })
-    }
-
-    /// Returns a query for the rows and the control totals of the loans in the text array `loan_ids`.
-    /// Each ID is also the subject of a row, which has no cells if the loan has no row.
-    pub fn format_query(self, layout: &Layout, loan_ids: &str) -> String {
-        let (relation, columns) = (&layout.relation.name, &layout.columns);
-        let format_cell = |cell: &String| format!("{}::text", cell.trim_end_matches("::text"));
-        let cells = Vec::from_iter(columns.cells.iter().map(format_cell)).join(", ");
-        let mut query = format!(
-            "WITH changed (id) AS (SELECT unnest({loan_ids}::{}[])) ",
-            columns.loan_id_type
-        );
-        query += &match self {
-            Self::EachLoan => format!(
-                "SELECT 'loan', changed.id::text, current_rows.* FROM changed LEFT JOIN LATERAL (SELECT {cells} FROM {relation} AS source WHERE source.loan_id = changed.id OFFSET 0) AS current_rows ON true"
+        let estimate_cost =
+            async |query: String| anyhow::Ok(explain_query(connection, &query).await?.total_cost);
+        let mut costs = vec![
+            (
+                estimate_cost(format_query_for_each_loan(layout, UNKNOWN_LOAN_IDS, None)).await?
+                    / MIN_COST_RATIO,
+                Self::EachLoan,
             ),
-            Self::AllLoans => format!(
-                "SELECT 'loan', source.loan_id::text, {cells} FROM {relation} AS source WHERE source.loan_id IN (TABLE changed) UNION ALL SELECT 'loan', changed.id::text{} FROM changed",
-                ", NULL".repeat(columns.cells.len())
+            (
+                estimate_cost(format_query_for_all_loans(layout, UNKNOWN_LOAN_IDS)).await?,
+                Self::AllLoans,
             ),
-        };
-        if let Some(cells) = &layout.control_query.subtotal_cells {
-            let control = &layout.control_query.relation_name;
-            query += &match self {
-                Self::EachLoan => format!(
-                    " UNION ALL SELECT 'subtotal', NULL, {cells} FROM (SELECT DISTINCT changed.id FROM changed) AS changed, LATERAL (SELECT * FROM {control} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source"
-                ),
-                Self::AllLoans => format!(
-                    " UNION ALL SELECT 'subtotal', NULL, {cells} FROM {control} AS source WHERE source.loan_id IN (TABLE changed)"
-                ),
-            };
+        ];
+        if let Some(schema) = inlined_schema {
+            let row = connection
+                .query_row(&format!("SELECT {schema}.estimate_inlined_read()"))
+                .await?;
+            costs.extend(
+                row.get(0)
+                    .and_then(|cost| Some((cost.parse().ok()?, Self::Inlined))),
+            );
         }
-        query
+        (connection.run_statements("ROLLBACK TO strategy", READ_TIMEOUT)).await?;
+        costs.sort_by(|first, second| first.0.total_cmp(&second.0));
+        Ok(costs[0].1)
     }
+}
+
+fn format_cells(layout: &Layout) -> String {
+    let format_cell = |cell: &String| format!("{}::text", cell.trim_end_matches("::text"));
+    Vec::from_iter(layout.columns.cells.iter().map(format_cell)).join(", ")
+}
+
+fn format_ids(layout: &Layout, loan_ids: &str) -> String {
+    format!(
+        "unnest({loan_ids}::{}[]) AS changed (id)",
+        layout.columns.loan_id_type
+    )
+}
+
+/// Returns a query for the rows and the control totals of the loans in the text array `loan_ids`. Each ID is also the
+/// subject of a row, which has no cells if the loan has no row. `subqueries` replace the relation and its control relation.
+pub fn format_query_for_each_loan(
+    layout: &Layout,
+    loan_ids: &str,
+    subqueries: Option<&[String; 2]>,
+) -> String {
+    let [relation, control] = subqueries.map_or(
+        [&layout.relation.name, &layout.control_query.relation_name],
+        <[_; 2]>::each_ref,
+    );
+    let ids = format_ids(layout, loan_ids);
+    // Under a type such as citext, equal IDs can have different texts, and the book has each text.
+    let mut query = format!(
+        "SELECT 'loan', changed.id::text, current_rows.* FROM {ids} LEFT JOIN LATERAL (SELECT {} FROM {relation} AS source WHERE source.loan_id = changed.id OFFSET 0) AS current_rows ON true",
+        format_cells(layout)
+    );
+    if let Some(cells) = &layout.control_query.subtotal_cells {
+        query += &format!(
+            " UNION ALL SELECT 'subtotal', NULL, {cells} FROM (SELECT DISTINCT changed.id FROM {ids}) AS changed, LATERAL (SELECT * FROM {control} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source"
+        );
+    }
+    query
+}
+
+/// Returns a query for the same loans and totals as [`format_query_for_each_loan`].
+pub fn format_query_for_all_loans(layout: &Layout, loan_ids: &str) -> String {
+    let ids = format_ids(layout, loan_ids);
+    let condition = format!("source.loan_id IN (SELECT changed.id FROM {ids})");
+    let mut query = format!(
+        "SELECT 'loan', source.loan_id::text, {} FROM {} AS source WHERE {condition} UNION ALL SELECT 'loan', changed.id::text{} FROM {ids}",
+        format_cells(layout),
+        layout.relation.name,
+        ", NULL".repeat(layout.columns.cells.len())
+    );
+    if let Some(cells) = &layout.control_query.subtotal_cells {
+        let control = &layout.control_query.relation_name;
+        query += &format!(
+            " UNION ALL SELECT 'subtotal', NULL, {cells} FROM {control} AS source WHERE {condition}"
+        );
+    }
+    query
 }
 
 /// Returns the SQL condition that the relation has, or its control relation counts, a row without a `loan_id`.

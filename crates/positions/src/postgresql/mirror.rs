@@ -25,6 +25,7 @@ use super::{
     copy::find_loan_id,
     error::{is_cancellation, is_transient},
     health::{HealthyHost, HostList},
+    newest_as_of::EarlierAsOf,
     snapshot::{Currency, Snapshot, SnapshotRequest, load_snapshot},
     timing::{LOOKUP_TIMEOUT, MIN_READ_INTERVAL, POLL_INTERVAL, RETRY_DELAY, SNAPSHOT_TIMEOUT},
 };
@@ -237,7 +238,7 @@ impl Mirror {
         match result {
             Ok(()) => self.barrier.complete_read(read_number),
             // A bank can book a loan in several transactions, for which checks wait.
-            Err(error) if error.is::<SubtotalMismatch>() => {
+            Err(error) if error.is::<SubtotalMismatch>() || error.is::<EarlierAsOf>() => {
                 let deadline =
                     (self.barrier.progress.borrow().fault.as_ref()).map(|fault| fault.deadline);
                 if deadline
@@ -279,11 +280,13 @@ impl Mirror {
             *guard = Some(active);
             anyhow::Ok(upstream)
         };
-        self.upstream = Some(if is_inline {
+        let upstream = if is_inline {
             apply()
         } else {
             spawn_blocking(apply).await?
-        }?);
+        }?;
+        upstream.cursor.record_as_of().await?;
+        self.upstream = Some(upstream);
         Ok(())
     }
 

@@ -26,6 +26,7 @@ use super::{
     health::{HealthyHost, HostList},
     layout::{Layout, resolve_relations},
     loan_query::ReadStrategy,
+    newest_as_of::check_order,
     table_names,
     timing::{READ_TIMEOUT, SNAPSHOT_TIMEOUT},
     units::check_units,
@@ -147,22 +148,21 @@ async fn read_snapshot(
         false => Ok(()),
     };
     replayed_at.map_or(Ok(()), check_lag)?;
-    let started_at = Instant::now();
+    let (started_at, newest_as_of) = (Instant::now(), context.newest_as_of.get_newest());
     let (layout, snapshot) = begin_snapshot(&connection, context, host.server).await?;
     table_names::check_renames(&connection, context, host.server, &layout).await?;
     let mut notes = Vec::new();
     let mut installation = None;
     if config.mode == PostgresqlMode::Follow {
         let change_log = ChangeLog::derive(&connection, &layout, config).await?;
-        let fingerprint_query = change_log
+        let (fingerprint_query, strategy) = change_log
             .check_installation(&connection, &config.relation)
             .await?;
         let row = connection.query_row(&fingerprint_query).await?;
         let fingerprint = row.get(0).unwrap_or_default().to_owned();
         notes = change_log.list_notes();
-        let strategy = ReadStrategy::select(&connection, &layout).await?;
         if strategy == ReadStrategy::AllLoans {
-            notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and each join, and write a subquery with GROUP BY as a LATERAL one".into());
+            notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and both sides of each join, and run the SQL of `bulwark book print-sql` again".into());
         }
         installation = Some((
             fingerprint_query,
@@ -230,6 +230,7 @@ async fn read_snapshot(
             expiry,
         ),
         Some((fingerprint_query, fingerprint, reload_causes, strategy)) => {
+            check_order(control.as_of, newest_as_of)?;
             let compares_totals = layout.has_independent_control
                 && layout.control_query.subtotal_cells.is_none()
                 && !config.compare_totals_at_snapshots_only;
@@ -247,6 +248,7 @@ async fn read_snapshot(
                 expiry: control.has_stored_as_of().then_some(expiry),
                 stored_as_of: control.has_stored_as_of().then_some(control.as_of),
                 max_age: context.max_age,
+                newest_as_of: context.newest_as_of.clone(),
                 expected_means: context.expected_means,
             };
             let mut connection = Some(connection);
@@ -259,6 +261,9 @@ async fn read_snapshot(
                 if changes.get_row_count() < CAUGHT_UP_CHANGE_COUNT {
                     break;
                 }
+            }
+            if !context.is_dry_run {
+                cursor.record_as_of().await?;
             }
             Currency::Followed(cursor.into())
         }

@@ -60,7 +60,13 @@ impl Timelines {
     }
 
     /// `servers` has the state of each host of `labels`, or `None` if it did not answer.
-    pub fn record_servers(&mut self, servers: &[Option<ServerState>], labels: &[String]) {
+    /// With `lists_primary`, one of them is a primary in any working setup.
+    pub fn record_servers(
+        &mut self,
+        servers: &[Option<ServerState>],
+        labels: &[String],
+        lists_primary: bool,
+    ) {
         let mut timelines = BTreeMap::new();
         for ServerState { database, .. } in servers.iter().flatten() {
             let timeline = timelines.entry(database.system_identifier).or_default();
@@ -87,8 +93,11 @@ impl Timelines {
                 *newest = NewestTimeline::default();
             }
             if timeline > newest.timeline {
-                let is_listed =
-                    (newest.primary_host.take()).is_some_and(|host| labels.contains(&host));
+                let is_listed = match newest.primary_host.take() {
+                    Some(host) => labels.contains(&host),
+                    // The agent has only seen standbys of that timeline.
+                    None => lists_primary && servers.contains(&None),
+                };
                 newest.has_unlisted_predecessor |= newest.timeline > 0
                     && primary_index.is_some()
                     && !(is_listed || has_earlier_primary);

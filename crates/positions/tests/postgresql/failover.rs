@@ -177,3 +177,17 @@ fn host_that_hangs_during_a_snapshot_is_left_for_the_promoted_one() {
     promoted.run_sql(NEW_LOAN);
     source.assert_balance(APPLICANT, NEW_DEBT);
 }
+
+#[test]
+fn agent_that_first_starts_without_the_primary_follows_the_promoted_standby() {
+    let former = Server::start_followed();
+    let promoted = former.start_standby();
+    former.run_pg_ctl("stop");
+    let source = Source::open(
+        &build_connection(&[former.get_directory(), promoted.get_directory()]),
+        FOLLOW,
+    );
+    source.assert_refused("a standby can lack committed loans");
+    promoted.run_pg_ctl("promote");
+    source.assert_balance(DEBTOR, DEBT);
+}

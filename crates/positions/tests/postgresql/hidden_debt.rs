@@ -342,3 +342,60 @@ fn loan_whose_id_is_not_its_primary_key_is_not_hidden() {
     let error = server.install_change_log("tables.loans.loan_id = 'id % 4'");
     assert_contains(&error.unwrap_err(), "unknown field `tables`");
 }
+
+#[test]
+fn joint_loan_that_the_view_divides_among_its_holders_is_refused() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE holders AS SELECT id, borrower AS ssn, 1.0 AS share FROM loans; {} {}",
+        define_view("(SELECT id, ssn AS borrower, balance * share AS balance, payment * share AS payment FROM loans JOIN holders USING (id)) l"),
+        derive_control("loans").replace("1 AS row_count", "(SELECT count(*) FROM holders WHERE holders.id = loans.id) AS row_count")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql(&format!("INSERT INTO holders VALUES (1, '{APPLICANT}', 1); UPDATE holders SET share = 0.5 WHERE id = 1"));
+    source.assert_refused(MISMATCH);
+    server.open_source(SNAPSHOTS).assert_refused(MISMATCH);
+    server.run_sql("UPDATE holders SET share = 1");
+    source.assert_balance(APPLICANT, 400);
+    server.open_source(SNAPSHOTS).assert_balance(APPLICANT, 400);
+}
+
+#[test]
+fn followed_book_does_not_return_to_an_earlier_export() {
+    const EARLIER: &str = "give a correction a later as_of";
+    let server = Server::start();
+    for has_independent_totals in [true, false] {
+        server.reset_book();
+        let load_export = |loan_count: u32, age: &str| {
+            server.run_sql(&format!(
+                "DELETE FROM loans; INSERT INTO loans SELECT id, '{DEBTOR}', 1, 1, now() - interval '{age}' FROM generate_series(1, {loan_count}) AS id;
+                 {} UPDATE totals SET as_of = now() - interval '{age}'",
+                store_totals("loans")
+            ))
+        };
+        server.run_sql("ALTER TABLE loans ADD exported_at timestamptz");
+        server.run_sql(&match has_independent_totals {
+            true => USE_STORED_TOTALS.into(),
+            false => derive_control("loans").replace("now()", "exported_at"),
+        });
+        load_export(5, "1 day");
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(DEBTOR, 5);
+        load_export(4, "2 days");
+        source.assert_refused(EARLIER);
+        let source = source.restart(&server.get_connection(), FOLLOW);
+        source.assert_refused(EARLIER);
+        load_export(4, "1 hour");
+        source.assert_balance(DEBTOR, 4);
+        // Two bookings have committed in the reverse order of their starts.
+        load_export(6, "1 hour 20 seconds");
+        source.assert_balance(DEBTOR, 6);
+        if has_independent_totals {
+            load_export(7, "1 minute");
+            source.assert_balance(DEBTOR, 7);
+            load_export(6, "1 hour");
+            source.assert_refused(EARLIER);
+        }
+    }
+}

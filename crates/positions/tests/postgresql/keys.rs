@@ -10,6 +10,7 @@ use crate::support::*;
 const TABLES: &str = "
     CREATE TABLE a (id int PRIMARY KEY, x int, y bigint, v int); CREATE TABLE b (LIKE a INCLUDING ALL); CREATE TABLE c (LIKE a INCLUDING ALL);
     INSERT INTO a SELECT id, id % 3, id % 2, id FROM generate_series(0, 3) AS id; INSERT INTO b TABLE a; INSERT INTO c TABLE a;
+    CREATE VIEW \"b sums\" AS SELECT x, sum(v) AS v FROM b GROUP BY x;
     CREATE FUNCTION sum_b(key int) RETURNS bigint STABLE RETURN (SELECT sum(v) FROM b WHERE x = key)";
 /// Each query returns a unique ID and a balance.
 const KEYED_QUERIES: &[&str] = &[
@@ -24,6 +25,9 @@ const KEYED_QUERIES: &[&str] = &[
     "SELECT a.id, s.v FROM a JOIN (SELECT *, rank() OVER (PARTITION BY x ORDER BY id) FROM b) s ON s.x = a.id AND rank = 1",
     "SELECT id, total FROM a, LATERAL (SELECT sum(v) AS total FROM b WHERE b.x::text = a.y::text) s",
     "WITH u AS (SELECT 'A' || id AS id, x FROM a UNION SELECT 'B' || id, y FROM b) SELECT u.id, v FROM u JOIN c ON c.id = u.x",
+    "WITH b AS (SELECT x, sum(v) AS v FROM public.b GROUP BY x) SELECT id, b.v + length('public.b') FROM a JOIN b USING (x)",
+    "SELECT a.id, s.v + length('public.b''s') FROM a JOIN \"b sums\" s ON s.x = a.y",
+    "SELECT a.id, s.v FROM a JOIN (SELECT id, v, count(*) FROM b GROUP BY id) s ON s.id = a.x",
     "SELECT a.id, sum(u.v) FROM a JOIN (TABLE b UNION ALL TABLE c) u ON u.x = a.id GROUP BY 1",
     "SELECT a.id, c.v FROM a JOIN (SELECT x FROM b EXCEPT SELECT y FROM c) e ON e.x = a.x LEFT JOIN c ON c.id = e.x",
     "WITH w AS MATERIALIZED (TABLE b) SELECT a.id, p.v + q.v FROM a LEFT JOIN (w p JOIN w q ON q.id = p.y) ON p.id = a.x",
@@ -55,6 +59,7 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let commit_count = std::env::var("BULWARK_POSTGRESQL_COMMIT_COUNT")
         .map_or(if is_keyed { 20 } else { 3 }, |text| text.parse().unwrap());
+    let mut inlined_count = 0;
     for query in queries {
         server.run_sql(&define_views(&format!(
             "(SELECT id::text, CASE v % 2 WHEN 0 THEN '{DEBTOR}' ELSE '{APPLICANT}' END AS borrower, coalesce(v, 1) AS balance, 1 AS payment
@@ -62,6 +67,7 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
         )));
         let source = server.install_and_follow(FOLLOW);
         source.assert_balance(CUSTOMER, 1);
+        let cursor = server.run_sql("SELECT pg_current_snapshot()");
         for commit_index in 0..commit_count {
             let mut statements = String::new();
             // A key's joins run later, so they must also tolerate changes of the other rows on its path.
@@ -102,6 +108,17 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
             "{query}"
         );
         if is_keyed {
+            let read_changes = |strategy: u8| {
+                server.run_sql(&format!(
+                    "SET jit = off; SELECT * FROM bulwark.read_changes('{cursor}', {strategy}) WHERE cell_1 IS NOT NULL AND kind = 'loan' ORDER BY 2, 4;
+                     SELECT cell_1, cell_2, cell_3 FROM bulwark.read_changes('{cursor}', {strategy}) WHERE kind = 'subtotal'"
+                ))
+            };
+            assert_eq!(read_changes(1), read_changes(0), "{query}");
+            if server.run_sql("SELECT bulwark.estimate_inlined_read() IS NOT NULL") == "t" {
+                assert_eq!(read_changes(2), read_changes(0), "{query}");
+                inlined_count += 1;
+            }
             assert_eq!(
                 server.run_sql("SELECT * FROM bulwark.loan_changes WHERE key_number <= 0"),
                 "",
@@ -109,6 +126,7 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
             );
         }
     }
+    assert!(!is_keyed || inlined_count >= 10, "{inlined_count}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The server's work for a snapshot is linear in the book, and that for a read at most so, however many loans have changed.
+//! The server's work for a snapshot is linear in the book, and that for a read in the changed loans.
 
 use crate::support::*;
 
@@ -47,11 +47,16 @@ fn snapshot_does_not_scan_a_table_for_each_loan() {
 
 #[test]
 fn read_does_not_group_a_table_for_each_loan() {
-    for (loan_id, is_indexed) in [("'L' || id", false), ("id", true)] {
-        let server = start_server(&format!(
+    for (loan_id, is_indexed) in [("'L' || id", true), ("id", true), ("'L' || id", false)] {
+        let rows = format!(
             "(SELECT {loan_id} AS id, borrower, total AS balance, payment FROM loans
               JOIN (SELECT loan, sum(amount) AS total FROM entries GROUP BY loan) s ON loan = id) l"
-        ));
+        );
+        let server = start_server(&rows);
+        if !is_indexed {
+            // The change log then has the text of a former view.
+            server.run_sql(&define_views(&format!("{rows} WHERE payment > 0")));
+        }
         let source = server.open_source(FOLLOW);
         source.assert_balance(DEBTOR, DEBT);
         server.run_sql(&format!(
@@ -61,8 +66,16 @@ fn read_does_not_group_a_table_for_each_loan() {
         source.assert_balance(CUSTOMER, 500 + LOAN_COUNT - 4 + 100);
         source.assert_balance(DEBTOR, 400);
         source.assert_balance(APPLICANT, NEW_DEBT);
+        for balance in 401..410 {
+            server.run_sql(&format!("UPDATE entries SET amount = {balance} WHERE loan = 2; UPDATE entries SET amount = amount + 1 WHERE loan = {LOAN_COUNT}"));
+            source.assert_balance(DEBTOR, balance);
+        }
         let row_count = count_read_entries(&server, source);
-        assert!(row_count < 30 * LOAN_COUNT, "{loan_id}: {row_count}");
+        let max_scan_count = if is_indexed { 8 } else { 50 };
+        assert!(
+            row_count < max_scan_count * LOAN_COUNT,
+            "{loan_id}: {row_count}"
+        );
         assert_eq!(
             server
                 .check_database(FOLLOW)

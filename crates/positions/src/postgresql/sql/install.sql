@@ -76,9 +76,29 @@ BEGIN
     SELECT CASE key_number WHEN 0 THEN table_index ELSE -2 END, NULL FROM changes WHERE key_number <= 0{keyed_changes};
 END $bulwark$;
 
+-- The query of read_changes through the views' own text, in which each joined table has only the rows of one loan.
+CREATE OR REPLACE FUNCTION {schema}.read_inlined(text[]) RETURNS SETOF text[]
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+#variable_conflict use_column
+BEGIN
+    {inlined_read};
+END $bulwark$;
+
+-- The planner's cost of that query, or NULL if it is invalid, as for a GROUP BY that relies on a primary key.
+CREATE OR REPLACE FUNCTION {schema}.estimate_inlined_read() RETURNS float8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+DECLARE
+    explanation json;
+BEGIN
+    EXECUTE 'EXPLAIN (FORMAT JSON) ' || {inlined_query} INTO explanation;
+    RETURN explanation #>> '{0, Plan, Total Cost}';
+EXCEPTION WHEN OTHERS THEN
+    RETURN NULL;
+END $bulwark$;
+
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
--- With $2 the relations are read once for each loan, and otherwise once for all. The rows are the same.
-CREATE FUNCTION {schema}.read_changes(pg_snapshot, bool DEFAULT true) RETURNS TABLE (kind text, subject text, {cell_declarations})
+-- $2 selects one of three queries with the same result.
+CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0) RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
     loan_ids text[];
@@ -97,11 +117,11 @@ BEGIN
         subject := reloaded_table;
         RETURN NEXT;
     ELSIF loan_ids IS NOT NULL THEN
-        IF $2 THEN
-            RETURN QUERY {query_for_each_loan};
-        ELSE
-            RETURN QUERY {query_for_all_loans};
-        END IF;
+        CASE $2
+            WHEN 0 THEN RETURN QUERY {query_for_each_loan};
+            WHEN 1 THEN RETURN QUERY {query_for_all_loans};
+            WHEN 2 THEN RETURN QUERY SELECT {array_elements} FROM {schema}.read_inlined(loan_ids) AS cells;
+        END CASE;
         kind := 'branch';
         FOREACH subject IN ARRAY coalesce(branch_loans, '{}') LOOP RETURN NEXT; END LOOP;
     END IF;
@@ -172,9 +192,11 @@ $bulwark$;
 
 INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
-REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.sample_branch, {schema}.prune_changes FROM PUBLIC;
+REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
+    {schema}.sample_branch, {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
-GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.sample_branch, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
+GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
+    {schema}.sample_branch, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;
