@@ -129,7 +129,7 @@ pub struct LoanLabel(Option<String>);
 
 impl LoanLabel {
     /// Keeps `text` if it is one word, and so not a row or a part of one.
-    fn from_text(text: &str) -> Self {
+    pub(crate) fn from_text(text: &str) -> Self {
         let is_word = (1..=MAX_QUOTED_CHARACTER_COUNT).contains(&text.chars().count())
             && text
                 .chars()

@@ -6,6 +6,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use bulwark_types::time::Timestamp;
 use postgres_protocol::escape::escape_literal;
 use tokio::time::Instant;
 use tokio_postgres::SimpleQueryRow;
@@ -53,7 +54,6 @@ pub struct Cursor {
     pub branch_samples: BranchSamples,
     /// Set if `as_of` is stored.
     pub expiry: Option<Expiry>,
-    pub stored_as_of: Option<bulwark_types::time::Timestamp>,
     pub max_age: Duration,
     pub newest_as_of: Arc<NewestAsOfFile>,
     pub expected_means: ExpectedMeans,
@@ -188,10 +188,14 @@ impl Cursor {
         Ok(changes)
     }
 
+    pub fn get_stored_as_of(&self) -> Option<Timestamp> {
+        self.expiry.map(|expiry| expiry.as_of)
+    }
+
     /// Records a stored `as_of` of the book, which must be done before the book is used.
     pub async fn record_as_of(&self) -> Result<()> {
-        match self.expiry {
-            Some(expiry) => self.newest_as_of.record_as_of(expiry.as_of).await,
+        match self.get_stored_as_of() {
+            Some(as_of) => self.newest_as_of.record_as_of(as_of).await,
             None => Ok(()),
         }
     }

@@ -1,23 +1,32 @@
 //! What `bulwark book` does with a PostgreSQL source. Nothing here writes a file or a row.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::HashSet, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bulwark_types::topology::Topology;
-use futures::future::join_all;
+use futures::{TryStreamExt, future::join_all};
+use postgres_protocol::escape::escape_literal;
 use tokio::{sync::watch, time::Instant};
 
 use super::{
     PostgresqlError, SourceContext,
     change_log::ChangeLog,
-    connection::format_settings,
+    changes::Cursor,
+    columns::HOLDER_OFFSET,
+    connection::{DISABLE_TRANSACTION_TIMEOUT, format_settings},
+    copy::parse_id_line,
+    error::QueryError,
     health::{HealthChecker, HealthyHost},
     hosts::Host,
     layout::Layout,
+    loan_query::ReadStrategy,
     snapshot::{Currency, SnapshotRequest, load_snapshot},
-    timing::{MIN_READ_INTERVAL, READ_TIMEOUT},
+    timing::{MIN_READ_INTERVAL, READ_TIMEOUT, SNAPSHOT_TIMEOUT},
 };
-use crate::config::{PostgresqlConfig, PostgresqlMode};
+use crate::{
+    Book,
+    config::{PostgresqlConfig, PostgresqlMode},
+};
 
 /// A source for an operator's commands, which can run beside an agent.
 pub struct PostgresqlCommands(Arc<SourceContext>);
@@ -81,19 +90,16 @@ impl PostgresqlCommands {
                 statistics.unusable_borrower_count
             ));
         }
+        if let count @ 1.. = self
+            .count_ambiguous_borrowers(address, &snapshot.book)
+            .await?
+        {
+            snapshot.notes.push(format!(
+                "the checks of {count} borrowers fail, since another row has an ID that a numeric type can make of theirs; if IDs are text from booking to the relation, set has_exact_ids = true"
+            ));
+        }
         if let Currency::Followed(cursor) = &snapshot.currency {
-            let mut connection = None;
-            cursor.read_changes(address, &mut connection).await?;
-            let name = &snapshot.relation_name;
-            let lookup = format!(
-                "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; SELECT FROM {name} WHERE loan_id = (SELECT loan_id FROM {name} LIMIT 1); COMMIT",
-                format_settings(READ_TIMEOUT)
-            );
-            let started_at = Instant::now();
-            cursor.read_changes(address, &mut connection).await?;
-            (address.run_hedged(&mut connection, &lookup).await)
-                .context("cannot read one loan; is loan_id indexed?")?;
-            let duration = started_at.elapsed();
+            let duration = measure_read(address, cursor, &snapshot.relation_name).await?;
             description += &format!(", and a read of one changed loan {duration:.1?}");
             if duration > 10 * MIN_READ_INTERVAL {
                 snapshot.notes.push(
@@ -103,6 +109,29 @@ impl PostgresqlCommands {
         }
         Ok((snapshot.notes.iter())
             .fold(description, |text, note| format!("{text}\n  note: {note}")))
+    }
+
+    /// Reads the holders again. That takes several lookups for each row, so a snapshot does not count them.
+    async fn count_ambiguous_borrowers(&self, host: &Host, book: &Book) -> Result<usize> {
+        let connection = host.open_connection().await?;
+        let statements = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; {DISABLE_TRANSACTION_TIMEOUT}",
+            format_settings(SNAPSHOT_TIMEOUT)
+        );
+        connection.run_statements(&statements, READ_TIMEOUT).await?;
+        let layout = Layout::read(&connection, &self.0.config).await?;
+        let mut borrowers = HashSet::new();
+        for cell in &layout.columns.cells[HOLDER_OFFSET..] {
+            let query = format!("SELECT {cell} FROM {} AS source", layout.relation.name);
+            let mut lines = pin!(connection.start_copy(&query).await?);
+            while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
+                let holder = parse_id_line(&line)?;
+                if book.has_ambiguous_row(&holder) {
+                    borrowers.extend(book.get_rules().id_schemes.parse_cell(&holder));
+                }
+            }
+        }
+        Ok(borrowers.len())
     }
 
     /// Returns the SQL that installs the change log for the relation as it is now.
@@ -132,4 +161,27 @@ impl PostgresqlCommands {
         };
         Ok(build_script.await?)
     }
+}
+
+/// Returns the time of a read without changes, and of the lookup of one loan.
+async fn measure_read(host: &Host, cursor: &Cursor, relation_name: &str) -> Result<Duration> {
+    let mut connection = None;
+    cursor.read_changes(host, &mut connection).await?;
+    let format_transaction = |query: String| {
+        let settings = format_settings(READ_TIMEOUT);
+        format!("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {settings}; {query}; COMMIT")
+    };
+    let statements =
+        format_transaction(format!("SELECT loan_id::text FROM {relation_name} LIMIT 1"));
+    let rows = host.run_hedged(&mut connection, &statements).await?;
+    let loan_id = escape_literal(rows.first().and_then(|row| row.get(0)).unwrap_or_default());
+    let lookup = format_transaction(match cursor.strategy {
+        ReadStrategy::Inlined => format!("SELECT {}.read_inlined(ARRAY[{loan_id}])", cursor.schema),
+        _ => format!("SELECT FROM {relation_name} WHERE loan_id = {loan_id}"),
+    });
+    let started_at = Instant::now();
+    cursor.read_changes(host, &mut connection).await?;
+    (host.run_hedged(&mut connection, &lookup).await)
+        .context("cannot read one loan; is loan_id indexed?")?;
+    Ok(started_at.elapsed())
 }

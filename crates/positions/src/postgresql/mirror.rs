@@ -29,7 +29,7 @@ use super::{
     snapshot::{Currency, Snapshot, SnapshotRequest, load_snapshot},
     timing::{LOOKUP_TIMEOUT, MIN_READ_INTERVAL, POLL_INTERVAL, RETRY_DELAY, SNAPSHOT_TIMEOUT},
 };
-use crate::{Book, BookRules, BookStatistics, LoanKey};
+use crate::{Book, BookRules, BookStatistics, LoanKey, LoanLabel};
 
 /// More changed rows are applied outside the runtime's threads.
 const MAX_INLINE_ROW_COUNT: usize = 100;
@@ -276,7 +276,7 @@ impl Mirror {
         let apply = move || {
             let mut active = guard.take().context("the cursor has no book")?;
             upstream.cursor.apply_changes(&changes, &mut active.book)?;
-            active.stored_as_of = upstream.cursor.stored_as_of;
+            active.stored_as_of = upstream.cursor.get_stored_as_of();
             *guard = Some(active);
             anyhow::Ok(upstream)
         };
@@ -365,7 +365,7 @@ impl Mirror {
         book.get_statistics().export_metrics();
         let row_count = book.get_row_count();
         let stored_as_of =
-            (self.upstream.as_ref()).and_then(|upstream| upstream.cursor.stored_as_of);
+            (self.upstream.as_ref()).and_then(|upstream| upstream.cursor.get_stored_as_of());
         let former = self
             .replace_book(Some(ActiveBook {
                 book,
@@ -481,8 +481,9 @@ async fn report_missed_change(
         find_loan_id(&connection, &relation_name, key?).await.ok()?
     };
     let loan_id = timeout(SNAPSHOT_TIMEOUT, find_id).await.ok().flatten();
+    let label = loan_id.as_deref().map(LoanLabel::from_text);
     tracing::error!(
-        loan_id,
+        loan_id = label.as_ref().and_then(LoanLabel::as_text),
         "a snapshot has corrected a change that the change log did not name; check the indexes with amcheck, and that nothing else writes to the change log"
     );
 }

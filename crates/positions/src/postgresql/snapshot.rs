@@ -246,7 +246,6 @@ async fn read_snapshot(
                 unusable_amounts,
                 branch_samples,
                 expiry: control.has_stored_as_of().then_some(expiry),
-                stored_as_of: control.has_stored_as_of().then_some(control.as_of),
                 max_age: context.max_age,
                 newest_as_of: context.newest_as_of.clone(),
                 expected_means: context.expected_means,

@@ -416,3 +416,39 @@ fn followed_book_has_a_funded_loan_only_from_its_stored_as_of() {
     server.run_sql(&store_totals("loans"));
     assert_eq!(is_booked(), [true]);
 }
+
+#[test]
+fn funded_loan_is_found_under_an_id_with_outer_spaces() {
+    let server = Server::start();
+    server.run_sql(&define_views("(SELECT lpad('', id::int - 1) || id || '  ' AS id, borrower, balance, payment FROM loans) l"));
+    let source = server.install_and_follow(FOLLOW);
+    let borrower_ids = [DEBTOR.into(), APPLICANT.into()];
+    let loans = ["1", "2 ", "4"].map(|loan_id| FundedLoan {
+        loan_id,
+        borrower_ids: &borrower_ids,
+        funded_at: Timestamp(0),
+    });
+    let list_booked = || wait_until(|| source.read_book(&[DEBTOR], &loans)).is_booked;
+    assert_eq!(list_booked(), [true, true, false]);
+    server.run_sql(NEW_LOAN);
+    assert_eq!(list_booked(), [true, true, true]);
+}
+
+#[test]
+fn check_database_counts_the_borrowers_whose_id_can_be_rounded_to_another() {
+    let server = Server::start();
+    server.run_sql("UPDATE loans SET borrower = 4100200300400500 + id - 1");
+    for (settings, has_note) in [("", true), ("has_exact_ids = true", false)] {
+        let commands = server
+            .build_commands(&format!("{SNAPSHOTS}{settings}"))
+            .unwrap();
+        let report = build_runtime()
+            .block_on(commands.check_database(&build_topology(&["9{16}"])))
+            .unwrap();
+        assert_eq!(
+            report.contains("the checks of 2 borrowers fail"),
+            has_note,
+            "{report}"
+        );
+    }
+}
