@@ -188,7 +188,8 @@ pub(crate) async fn report_findings_forever(agent: Arc<Agent>, data_directory: P
         let findings = Findings::build(&agreement.borrow_and_update(), books);
         let refusal = books
             .active
-            .and_then(|book| agreement.borrow().find_refusal_of_all_shards(book));
+            .and_then(|book| agreement.borrow().find_refusal_of_all_shards(book))
+            .or_else(|| agreement.borrow().check_timeline().err());
         (agent.readiness).set_fault("book", refusal.map(|refusal| refusal.to_string()));
         if saved_findings.as_ref() != Some(&findings) {
             let path = data_directory.join(FILE_NAME);

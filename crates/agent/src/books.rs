@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bulwark_positions::{Lookup, LookupRequest, PositionError};
 use bulwark_types::{
-    book::{BookAgreement, BookClaim, BookRefusal, BookVersion, BookVersions},
+    book::{BookAgreement, BookClaim, BookRefusal, BookVersion, BookVersions, Timeline},
     ids::ShardId,
 };
 use tokio::time::{sleep, timeout};
@@ -35,13 +35,16 @@ impl LookupError {
 }
 
 impl Agent {
-    /// Returns the books that the agent reports. Only siblings need to learn of a refused file, or that this
-    /// agent follows or has no source.
+    /// Returns the books that the agent reports. Only siblings need to learn of a refused file, a timeline, or that
+    /// this agent follows or has no source.
     pub fn get_own_books(&self) -> BookVersions {
         let mut versions = *self.contributor.positions.subscribe_versions().borrow();
         versions.active.take_if(|book| !self.needs_claim(book));
         versions.replaced.take_if(|_| !self.has_sibling());
         versions.is_following &= self.has_sibling();
+        if !self.has_sibling() {
+            versions.timeline = Timeline::default();
+        }
         versions
     }
 
@@ -78,6 +81,7 @@ impl Agent {
         loop {
             let lookup = self.contributor.positions.read_book(request).await?;
             let Some(version) = lookup.version.filter(|version| self.needs_claim(version)) else {
+                self.book_agreement.borrow().check_timeline()?;
                 return Ok((lookup, None));
             };
             match self.claim_book(version, shard).await {

@@ -10,6 +10,7 @@ mod guard;
 mod loaded;
 mod loader;
 mod local_book;
+mod replacement_watch;
 mod shared;
 mod timing;
 mod version;
@@ -32,6 +33,7 @@ pub use self::guard::{BookGuard, get_staged_path};
 use self::{
     loaded::LoadResult,
     loader::Loader,
+    replacement_watch::watch_replacements,
     shared::Source,
     timing::{LOAD_TIMEOUT, POLL_INTERVAL},
     version::FileVersion,
@@ -56,7 +58,8 @@ impl CsvFile {
         secret: &RootSecret,
         topology: watch::Receiver<Arc<Topology>>,
     ) -> Result<Arc<Self>, CsvError> {
-        if FileVersion::find(&config.path).is_none() {
+        let (path, first_file) = (config.path.clone(), FileVersion::find(&config.path));
+        if first_file.is_none() {
             FileVersion::read(&config.path)?;
         }
         gauge!("bulwark_agent_book_max_age_seconds").set(config.get_max_age_seconds() as f64);
@@ -74,6 +77,21 @@ impl CsvFile {
             }
         });
         let (requests, mut receiver) = mpsc::channel::<oneshot::Sender<_>>(QUEUE_CAPACITY);
+        if let Some(inotify) = loader.watch.clone_inotify() {
+            let requests = requests.downgrade();
+            let wake_loader = move |is_replaced: bool| {
+                let requests = requests.upgrade();
+                if let Some(requests) = requests.as_ref().filter(|_| is_replaced) {
+                    requests.try_send(oneshot::channel().0).ok();
+                }
+                requests.is_some()
+            };
+            thread::spawn(move || {
+                if let Err(error) = watch_replacements(inotify, &path, first_file, wake_loader) {
+                    tracing::warn!(%error, "cannot watch the positions file for a rename");
+                }
+            });
+        }
         thread::spawn(move || {
             // One look at the file serves every lookup that arrived before it.
             let mut replies = Vec::new();

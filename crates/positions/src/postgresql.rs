@@ -180,6 +180,7 @@ impl PostgresqlSource {
         let (host_sender, hosts) = watch::channel(Ok(Vec::new()));
         let (version_sender, versions) = watch::channel(BookVersions {
             is_following: config.mode == PostgresqlMode::Follow,
+            is_timeline_unknown: true,
             ..BookVersions::default()
         });
         let mirror = Mirror::new(
@@ -187,10 +188,14 @@ impl PostgresqlSource {
             barrier.clone(),
             topology.clone(),
             hosts.clone(),
-            version_sender,
+            version_sender.clone(),
         );
         let mut tasks = JoinSet::new();
-        tasks.spawn(check_hosts_forever(context.clone(), host_sender));
+        tasks.spawn(check_hosts_forever(
+            context.clone(),
+            host_sender,
+            version_sender,
+        ));
         tasks.spawn(mirror.run_forever());
         if config.mode == PostgresqlMode::Follow {
             tasks.spawn(prune_forever(context.clone(), hosts));
@@ -252,10 +257,21 @@ async fn prune_forever(context: Arc<SourceContext>, hosts: watch::Receiver<HostL
     }
 }
 
-async fn check_hosts_forever(context: Arc<SourceContext>, sender: watch::Sender<HostList>) {
+async fn check_hosts_forever(
+    context: Arc<SourceContext>,
+    sender: watch::Sender<HostList>,
+    versions: watch::Sender<BookVersions>,
+) {
     let (mut checker, mut former_error_count) = (HealthChecker::new(context), 0);
     loop {
         let result = checker.check_hosts().await.map_err(PostgresqlError::from);
+        if let Some(timeline) = checker.newest_timeline {
+            versions.send_if_modified(|versions| {
+                let former = *versions;
+                (versions.timeline, versions.is_timeline_unknown) = (timeline, false);
+                *versions != former
+            });
+        }
         if let Ok((_, errors)) = &result
             && std::mem::replace(&mut former_error_count, errors.len()) != errors.len()
         {

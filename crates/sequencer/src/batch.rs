@@ -292,7 +292,16 @@ impl Batch {
         let is_outdated = |claim| !bank.book.admits_claim(claim, self.header.id.recovery_id);
         let is_fenced = call.kind == InputKind::Positions
             && vote.hold_epoch < bank.min_hold_epochs[usize::from(call.agent.index)];
-        if !sealed_rows.is_empty() && (is_fenced || vote.book_claim.is_some_and(is_outdated)) {
+        let has_earlier_timeline = call.kind == InputKind::Positions
+            && (bank
+                .book
+                .followers
+                .timelines
+                .find_later_agent(call.agent.index))
+            .is_some();
+        if !sealed_rows.is_empty()
+            && (is_fenced || has_earlier_timeline || vote.book_claim.is_some_and(is_outdated))
+        {
             context.metrics.outdated_books.increment(1);
             return source.record_outdated_book(call, now);
         }

@@ -13,6 +13,7 @@ mod followers;
 mod record;
 #[cfg(test)]
 mod tests;
+mod timelines;
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,7 @@ pub use self::{
     agreement::{BookAgreement, BookRefusal, Exchange, PendingSwitch},
     followers::FollowerTable,
     record::{BookRecord, BookReport, BookStatus, NewestBook},
+    timelines::{Timeline, TimelineTable},
 };
 pub use crate::book_claim::{BookClaim, MAX_AS_OF_SKEW_MS};
 use crate::time::Timestamp;
@@ -73,4 +75,8 @@ pub struct BookVersions {
     pub replaced: Option<BookVersion>,
     /// Whether it follows a database instead, whose book has no version.
     pub is_following: bool,
+    /// The newest timeline of its database.
+    pub timeline: Timeline,
+    /// Whether no host of that database has answered yet, so that the agent's recorded timeline stands.
+    pub is_timeline_unknown: bool,
 }

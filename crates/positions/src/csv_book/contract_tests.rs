@@ -516,3 +516,72 @@ fn borrowers_whose_checks_fail_for_a_rounded_id_are_counted() {
         assert_eq!([count.unwrap(), failed_ids.count()], [expected; 2]);
     }
 }
+
+/// Asserts that `debtor_id`, who has a loan that the faulty `text` hides, does not read as free of debt.
+fn assert_debt_is_not_hidden(
+    text: &str,
+    settings: &str,
+    schemes: &str,
+    debtor_id: &str,
+    message: &str,
+) {
+    let book = parse_file(text.as_bytes(), settings, schemes, 0).ok();
+    assert!(
+        book.is_none_or(|book| get_amounts(&book, debtor_id) != Some([0; 3])),
+        "{message}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "KW7: the export has hidden a loan")]
+fn export_that_omits_a_loan_from_its_rows_and_its_totals_is_refused() {
+    // The loan of `b-2` is omitted. It is also the correct book of a bank without that loan.
+    let text = build_text("", "L1,b-1,5,0,1");
+    assert_debt_is_not_hidden(
+        &text,
+        "",
+        SCHEME,
+        "b-2",
+        "KW7: the export has hidden a loan",
+    );
+}
+
+#[test]
+#[should_panic(expected = "KW8: the typing error has moved a loan")]
+fn id_that_is_mistyped_into_another_valid_one_is_refused() {
+    // It is also the correct book of a bank that has lent to `b-21`.
+    let text = build_text("", "L1,b-12,987,0,1").replace("b-12", "b-21");
+    assert_debt_is_not_hidden(
+        &text,
+        "",
+        SCHEME,
+        "b-12",
+        "KW8: the typing error has moved a loan",
+    );
+}
+
+#[test]
+#[should_panic(expected = "KW9: the truncation has hidden a loan")]
+fn plain_book_that_is_cut_at_a_line_end_is_refused() {
+    let text = format!("{HEADER}\nb-1,5,0,1\nb-2,987,0,1\n");
+    let text = &text[..text.find("b-2").unwrap()];
+    assert_debt_is_not_hidden(
+        text,
+        "require_totals = false",
+        SCHEME,
+        "b-2",
+        "KW9: the truncation has hidden a loan",
+    );
+}
+
+#[test]
+#[should_panic(expected = "KW16: a round ID has failed another's check")]
+fn correct_id_with_six_significant_digits_fails_no_nearby_id() {
+    // It is also the book in which a spreadsheet has rounded the ID of the check.
+    let text = build_text("", "L1,100001000000,987,0,1");
+    let book = parse_file(text.as_bytes(), "", "9{12}", 0).unwrap();
+    assert!(
+        get_amounts(&book, "100001000002").is_some(),
+        "KW16: a round ID has failed another's check"
+    );
+}

@@ -29,7 +29,7 @@ struct Activation {
 
 pub struct Loader {
     pub source: Arc<Source>,
-    watch: WriteWatch,
+    pub watch: WriteWatch,
     current: Option<Loaded>,
     /// Of the file that the last call of `load_book` was about, even if it could not be read.
     last_file: Option<FileVersion>,

@@ -1268,3 +1268,17 @@ fn damaged_book_puts_no_id_and_no_amount_in_any_message_or_file() {
     }
     assert!((400..600).contains(&refused_count), "{refused_count}");
 }
+
+#[tokio::test]
+async fn rename_is_published_without_a_lookup_or_a_health_check() {
+    let fixture = build_deployed_fixture();
+    export_book(&fixture.config.path, 1, 2);
+    let file = fixture.open_file().unwrap();
+    let (former, mut versions) = (
+        file.get_book().await.unwrap().get_version(),
+        file.subscribe_versions(),
+    );
+    export_book(&fixture.config.path, 2, 1);
+    let change = versions.wait_for(|versions| versions.replaced == Some(former));
+    timeout(LOAD_TIMEOUT, change).await.unwrap().unwrap();
+}

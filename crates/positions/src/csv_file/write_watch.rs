@@ -60,6 +60,11 @@ impl WriteWatch {
         watch
     }
 
+    /// Returns a descriptor that becomes readable at each event. Only this watch may read it.
+    pub fn clone_inotify(&self) -> Option<OwnedFd> {
+        self.inotify.as_ref()?.try_clone().ok()
+    }
+
     /// Follows a symbolic link or a directory that was replaced.
     fn renew_watches(&mut self) {
         let Some(inotify) = &self.inotify else { return };

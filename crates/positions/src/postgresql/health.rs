@@ -38,6 +38,8 @@ pub type HostList = Result<Vec<HealthyHost>, PostgresqlError>;
 pub struct HealthChecker {
     context: Arc<SourceContext>,
     probes: Vec<Probe>,
+    /// Of the system of the last hosts that have answered.
+    pub newest_timeline: Option<bulwark_types::book::Timeline>,
 }
 
 /// The health check of one host.
@@ -56,7 +58,11 @@ impl HealthChecker {
             .iter()
             .map(|_| Probe::default())
             .collect();
-        Self { context, probes }
+        Self {
+            context,
+            probes,
+            newest_timeline: None,
+        }
     }
 
     fn get_label(&self, index: usize) -> &str {
@@ -72,6 +78,8 @@ impl HealthChecker {
         let servers = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
         let timelines =
             (self.update_timelines(servers.clone()).await).context(timelines::FILE_NAME)?;
+        let newest = (servers.iter().flatten()).map(|server| timelines.get_newest(server.database));
+        self.newest_timeline = newest.max().or(self.newest_timeline);
         let (mut healthy_hosts, mut errors) = (Vec::new(), Vec::new());
         for (index, result) in results.into_iter().enumerate() {
             let check_server = |server: ServerState| {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
 
 use anyhow::{Result, ensure};
+use bulwark_types::book::Timeline;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{DatabaseId, ServerState};
@@ -111,6 +112,15 @@ impl Timelines {
                 newest.primary_host = Some(labels[index].clone());
                 newest.primary_start_time_us = servers[index].map(|server| server.start_time_us);
             }
+        }
+    }
+
+    /// Returns the newest timeline of the system of `database`, which has been recorded.
+    pub fn get_newest(&self, database: DatabaseId) -> Timeline {
+        let newest = self.systems.get(&database.system_identifier);
+        Timeline {
+            system_identifier: database.system_identifier as u64,
+            number: newest.map_or(database.timeline, |newest| newest.timeline),
         }
     }
 

@@ -158,6 +158,27 @@ fn input_is_leased_with_the_book_claim_of_its_own_vote_whatever_the_submitter_cl
 }
 
 #[test]
+fn vote_of_an_agent_that_has_missed_a_failover_never_counts() {
+    let mut world = World::new(1, 1);
+    let timelines = &mut world
+        .view
+        .banks
+        .get_mut(&LENDER)
+        .unwrap()
+        .book
+        .followers
+        .timelines;
+    for (agent_index, number) in [(0, 1), (1, 2)] {
+        let timeline = bulwark_types::book::Timeline {
+            system_identifier: 7,
+            number,
+        };
+        timelines.update_agent(agent_index, timeline, Timestamp(1));
+    }
+    assert_eq!(world.run_check().1, Err(RowError::OutdatedBook(LENDER)));
+}
+
+#[test]
 fn vote_from_an_outdated_book_never_counts() {
     let mut world = World::new(1, 1);
     world.view.banks.get_mut(&LENDER).unwrap().book = build_book_record();

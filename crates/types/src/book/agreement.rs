@@ -45,6 +45,10 @@ pub enum BookRefusal {
         "this agent has source = \"none\", but another agent of the bank has had a book; give this agent the bank's source, or load a book without loans at one agent first"
     )]
     NoSource,
+    #[error(
+        "agent {0} of the bank has seen a later timeline of the database, so this agent's hosts may lack bookings; let this agent reach the promoted server, or if that is given up, delete postgresql-timelines.json in the data directory of agent {0}"
+    )]
+    EarlierTimeline(u8),
 }
 
 /// Why a check can still use an earlier book than the agent's.
@@ -148,7 +152,23 @@ impl BookAgreement {
             self.own_books.is_following,
             self.ledger_time,
         );
+        if !self.own_books.is_timeline_unknown {
+            (table.timelines).update_agent(
+                self.agent_index,
+                self.own_books.timeline,
+                self.ledger_time,
+            );
+        }
         table
+    }
+
+    /// Fails if another agent has seen a failover that this one has not. The shards then refuse its votes too.
+    pub fn check_timeline(&self) -> Result<(), BookRefusal> {
+        (self
+            .build_follower_table()
+            .timelines
+            .find_later_agent(self.agent_index))
+        .map_or(Ok(()), |index| Err(BookRefusal::EarlierTimeline(index)))
     }
 
     fn hash_content(&self, as_of: Timestamp, content: impl Serialize) -> BookClaim {
@@ -194,6 +214,7 @@ impl BookAgreement {
         {
             return Err(BookRefusal::Future(as_of));
         }
+        self.check_timeline()?;
         let followers = self.build_follower_table();
         if let Some(agent_index) = followers.find_follower() {
             return Err(BookRefusal::Followed(agent_index));

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::TimelineTable;
 use crate::{MAX_AGENT_COUNT, time::Timestamp};
 
 /// By agent index, whether the agent follows, and since when that is so.
@@ -15,6 +16,8 @@ pub struct FollowerTable {
     pub following_mask: u8,
     /// The ledger time of the last change of each bit, or 0 for an agent that has never followed.
     pub changed_at: [Timestamp; MAX_AGENT_COUNT as usize],
+    /// Also of the agents that read snapshots.
+    pub timelines: TimelineTable,
 }
 
 impl FollowerTable {
@@ -40,6 +43,7 @@ impl FollowerTable {
 
     /// Keeps the later entry of each agent.
     pub fn merge_table(&mut self, other: &Self) {
+        self.timelines.merge_table(&other.timelines);
         for index in 0..MAX_AGENT_COUNT {
             self.set_entry(index, self.get_entry(index).max(other.get_entry(index)));
         }

@@ -34,6 +34,8 @@ struct World {
     /// Whether a refused file has replaced the book of each agent.
     is_replaced: [bool; 2],
     is_following: [bool; 2],
+    /// `None` until a host has answered.
+    timelines: [Option<Timeline>; 2],
     now: Timestamp,
 }
 
@@ -49,6 +51,7 @@ impl World {
             books: [build_book(1, 1); 2],
             is_replaced: [false; 2],
             is_following: [false; 2],
+            timelines: [None; 2],
             now: NOW,
         };
         world.settle_agents(&[0, 1]);
@@ -62,6 +65,8 @@ impl World {
     fn begin_exchange(&mut self, agent: usize, shard: usize) -> Exchange {
         let versions = BookVersions {
             is_following: self.is_following[agent],
+            timeline: self.timelines[agent].unwrap_or_default(),
+            is_timeline_unknown: self.timelines[agent].is_none(),
             active: (!self.is_replaced[agent] && !self.is_following[agent])
                 .then_some(self.books[agent]),
             staged: None,
@@ -464,4 +469,43 @@ fn future_follower_entry_locks_no_bank_out() {
     (report.followers).update_agent(0, true, NOW.add_ms(MAX_AS_OF_SKEW_MS + 1));
     world.serve_report(0, 0, report);
     assert!(world.admits_book(0, world.books[1]));
+}
+
+#[test]
+fn agent_that_has_missed_a_failover_is_refused_until_it_has_the_timeline_or_that_is_given_up() {
+    let mut world = World::new(2);
+    world.is_following = [true; 2];
+    for (agent, timeline, is_refused) in [
+        (0, Some((7, 1)), false),
+        (1, Some((7, 2)), true),
+        (1, None, true),
+        (0, Some((7, 2)), false),
+        (1, Some((7, 3)), true),
+        (1, Some((7, 2)), false),
+        (1, Some((8, 5)), false),
+    ] {
+        world.timelines[agent] = timeline.map(|(system_identifier, number)| Timeline {
+            system_identifier,
+            number,
+        });
+        // The agents learn of each other only from the shards, and forget everything in between.
+        for agent in [agent, 0] {
+            world.now = world.now.add_ms(1);
+            world.restart_agent(agent);
+            world.settle_agents(&[agent]);
+        }
+        let expected = is_refused.then_some(1);
+        assert_eq!(
+            world.agents[0].check_timeline().err(),
+            expected.map(BookRefusal::EarlierTimeline),
+            "{timeline:?}"
+        );
+        for shard in &world.shards {
+            let table = shard.record.followers.timelines;
+            assert_eq!(
+                [0, 1].map(|index| table.find_later_agent(index)),
+                [expected, None]
+            );
+        }
+    }
 }
