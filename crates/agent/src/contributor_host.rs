@@ -112,7 +112,7 @@ impl Host for Agent {
         let schemes = (self.get_topology().settings.get_id_schemes().cloned()).unwrap_or_default();
         // The holds come first. Otherwise one that is booked in between would be in neither.
         let history = (id.shard, id.recovery_id);
-        let claims = (self.holds).find_held_claims(history, rows, &schemes, request.ledger_time);
+        let claims = (self.holds).find_held_claims(self, history, rows, &schemes);
         let claims =
             (claims.await).map_err(|error| core.log_error(error, Refusal::MissingHolds))?;
         let applicants = Vec::from_iter(rows.iter().map(|row| Vec::from_iter(row.applicants)));

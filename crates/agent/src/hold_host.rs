@@ -13,6 +13,7 @@ use bulwark_positions::{FundedLoan, LookupRequest};
 use bulwark_storage::replace_private_file;
 use bulwark_transport::Channel;
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     hold_table::{HoldPage, HoldSync},
     ids::{AgentId, JobId, NodeId, ShardId},
     keys::RootSecret,
@@ -97,6 +98,10 @@ impl Host for Agent {
 
     fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp> {
         self.shards.get(shard).ok()?.get_ledger_time()
+    }
+
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock> {
+        self.shards.get(shard).ok()?.get_expiry_clock()
     }
 
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage> {

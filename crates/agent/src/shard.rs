@@ -15,6 +15,7 @@ use bulwark_messages::{
 };
 use bulwark_transport::RecordStore;
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     ids::{GroupId, SeedTableId, ShardId},
     time::Timestamp,
     topology::Topology,
@@ -50,6 +51,8 @@ const MAX_WALL_CLOCK_GAIN: Duration = Duration::from_millis(50);
 pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
+    /// `clock` continues its time.
+    expiry_clock: ExpiryClock,
     pub min_slot_revision: u64,
     /// The shard has logged every slot move up to this revision.
     pub logged_slot_revision: u64,
@@ -198,6 +201,7 @@ impl Shard {
         let view = ShardView {
             groups,
             clock,
+            expiry_clock: directory.expiry_clock,
             min_slot_revision: directory.min_slot_revision,
             logged_slot_revision,
             configuration,
@@ -256,6 +260,14 @@ impl Shard {
     /// Returns a lower bound on ledger time, unless the shard has never answered.
     pub fn get_ledger_time(&self) -> Option<Timestamp> {
         (self.view.borrow().as_ref()).map(|view| view.clock.get_time_at(Instant::now()))
+    }
+
+    /// Like [`Self::get_ledger_time`], for the expiry of holds. Only the monotonic clock advances it between two directories.
+    pub fn get_expiry_clock(&self) -> Option<ExpiryClock> {
+        (self.view.borrow().as_ref()).map(|view| ExpiryClock {
+            time: view.clock.get_time_at(Instant::now()),
+            ..view.expiry_clock.clone()
+        })
     }
 
     /// Has the directory read again soon.

@@ -170,7 +170,7 @@ impl Claim {
         matches!(self.state, Withdrawn | Declined | Deleted | Closed(_))
     }
 
-    /// Returns whether the claim counts at ledger time `time`.
+    /// Returns whether the claim counts at `time`, which is from [`crate::expiry::ExpiryClocks::get_time`].
     pub fn is_active(&self, time: Timestamp) -> bool {
         !self.is_released() && (time <= self.expires_at || self.get_funding().is_some())
     }

@@ -15,6 +15,7 @@ use bulwark_types::{
 use crate::{
     borrower_index::BorrowerIndex,
     claim::{Claim, ClaimId, Hold},
+    expiry::ExpiryClocks,
     held_claims::{FundedLoan, HeldClaims, RowClaim},
 };
 
@@ -216,11 +217,11 @@ impl ClaimStore {
         (self.scan_holds(hold_id)).take_while(move |claim| claim.hold_id == hold_id)
     }
 
-    /// Iterates over the holds that count at `time`, from the first ID of at least `start`.
-    pub fn list_holds(&self, start: &str, time: Timestamp) -> impl Iterator<Item = Hold> {
+    /// Iterates over the holds that count by `clocks`, from the first ID of at least `start`.
+    pub fn list_holds(&self, start: &str, clocks: ExpiryClocks) -> impl Iterator<Item = Hold> {
         let mut claims = (self
             .scan_holds(start)
-            .filter(move |claim| claim.is_active(time)))
+            .filter(move |claim| claim.is_active(clocks.get_time(claim))))
         .cloned()
         .peekable();
         std::iter::from_fn(move || {
@@ -230,12 +231,12 @@ impl ClaimStore {
         })
     }
 
-    /// Returns what `rows` must count under `schemes`, at ledger time `time`.
+    /// Returns what `rows` must count under `schemes`, by `clocks`.
     pub fn find_held_claims(
         &mut self,
         rows: &[PositionQuery],
         schemes: &IdSchemes,
-        time: Timestamp,
+        clocks: &ExpiryClocks,
         epoch: u64,
     ) -> HeldClaims {
         if self.borrowers.schemes != *schemes {
@@ -255,7 +256,8 @@ impl ClaimStore {
             };
             let ids = (row.applicants.iter()).flat_map(|id| self.borrowers.list_claim_ids(id));
             let row_claims = ids.map(|id| &self.claims[id]).filter(|claim| {
-                (claim.is_active(time) || claim.get_booking().is_some()) && !is_replaced(claim)
+                (claim.is_active(clocks.get_time(claim)) || claim.get_booking().is_some())
+                    && !is_replaced(claim)
             });
             claims.extend(row_claims.map(|claim| RowClaim {
                 row_index,

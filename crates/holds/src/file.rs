@@ -106,5 +106,6 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
 /// Returns how many holds of the file with `content` count at `time`, or `None` if it is empty or damaged.
 pub fn count_file_holds(secret: &RootSecret, content: &[u8], time: Timestamp) -> Option<usize> {
     let file = decode_file(secret, content);
-    (file.join.is_some()).then(|| file.build_store().list_holds("", time).count())
+    let clocks = crate::expiry::ExpiryClocks::from_time(time);
+    (file.join.is_some()).then(|| file.build_store().list_holds("", clocks).count())
 }

@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     hold_table::{HoldPage, HoldSync},
     ids::{JobId, ShardId},
     keys::RootSecret,
@@ -49,6 +50,9 @@ pub trait Host {
 
     /// Returns a lower bound on the ledger time of `shard`, unless it has never answered.
     fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp>;
+
+    /// Like [`Self::get_ledger_time`], with the intervals that count toward no expiry.
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock>;
 
     /// Sends `shard` a `BankRequest::SyncHolds`.
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage>;

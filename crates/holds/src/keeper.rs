@@ -33,6 +33,7 @@ use self::{changes::Attempts, shard_sync::list_stored_forms};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     claim_store::ClaimStore,
+    expiry::ExpiryClocks,
     file::decode_file,
     held_claims::HeldClaims,
     host::Host,
@@ -173,10 +174,20 @@ impl State {
         times.max().unwrap_or_default()
     }
 
+    fn read_expiry_clocks(&self, host: &impl Host) -> ExpiryClocks {
+        let read_clock = |id| Some((id, host.get_expiry_clock(id)?));
+        ExpiryClocks(
+            self.membership
+                .list_shards()
+                .filter_map(read_clock)
+                .collect(),
+        )
+    }
+
     fn list_active_claims(&self, host: &impl Host, hold_id: &str) -> Vec<Arc<Claim>> {
-        let (claims, time) = (self.store.list_hold_claims(hold_id), self.get_time(host));
-        claims
-            .filter(|claim| claim.is_active(time))
+        let clocks = self.read_expiry_clocks(host);
+        (self.store.list_hold_claims(hold_id))
+            .filter(|claim| claim.is_active(clocks.get_time(claim)))
             .cloned()
             .collect()
     }
@@ -273,7 +284,7 @@ impl HoldKeeper {
         state.get_epoch().is_some()
             && state
                 .store
-                .list_holds("", state.get_time(host))
+                .list_holds("", state.read_expiry_clocks(host))
                 .next()
                 .is_some()
     }
@@ -318,18 +329,18 @@ impl HoldKeeper {
         (output.ok().flatten()).ok_or_else(|| self.state.lock().describe_catch_up())
     }
 
-    /// Returns what `rows` must count in a vote for a batch of `history`. `time` is a lower bound on its ledger
-    /// time. No wait and no error depends on `rows`.
+    /// Returns what `rows` must count in a vote for a batch of `history`. No wait and no error depends on `rows`.
     pub async fn find_held_claims(
         &self,
+        host: &impl Host,
         history: ShardHistory,
         rows: &[PositionQuery<'_>],
         schemes: &IdSchemes,
-        time: Timestamp,
     ) -> Result<HeldClaims, HoldError> {
         let find_claims = |state: &mut State, epoch| {
+            let clocks = state.read_expiry_clocks(host);
             (state.membership.has_joined(history))
-                .then(|| state.store.find_held_claims(rows, schemes, time, epoch))
+                .then(|| state.store.find_held_claims(rows, schemes, &clocks, epoch))
         };
         {
             let state = &mut *self.state.lock();

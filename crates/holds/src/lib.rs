@@ -12,6 +12,7 @@ mod borrower_index;
 mod cipher;
 mod claim;
 mod claim_store;
+mod expiry;
 mod file;
 mod format_v1;
 mod held_claims;

@@ -30,7 +30,7 @@ pub struct HoldEntry {
     pub key: [u8; 16],
     /// An entry replaces one with its key only if that has a lower version.
     pub version: u64,
-    /// The shard deletes the entry after this ledger time.
+    /// The shard deletes the entry once its expiry time, which can lag ledger time, has passed this.
     pub expires_at: Timestamp,
     /// Under the bank's root secret.
     pub ciphertext: Bytes,
@@ -126,11 +126,11 @@ impl HoldTable {
         Some(&self.entries[self.numbers.get(key)?].1)
     }
 
-    /// Returns whether writing `entry` at `time` would change nothing.
-    pub fn supersedes_entry(&self, entry: &HoldEntry, time: Timestamp) -> bool {
+    /// Returns whether writing `entry` at `expiry_time` would change nothing.
+    pub fn supersedes_entry(&self, entry: &HoldEntry, expiry_time: Timestamp) -> bool {
         match self.find_entry(&entry.key) {
             Some(stored) => stored.version >= entry.version,
-            None => entry.expires_at < time,
+            None => entry.expires_at < expiry_time,
         }
     }
 
@@ -140,9 +140,9 @@ impl HoldTable {
             .is_some_and(|stored| stored.count_bytes() >= entry.count_bytes())
     }
 
-    /// Stores `entry` at ledger time `time`, unless it is superseded.
-    pub fn write_entry(&mut self, entry: &HoldEntry, time: Timestamp) {
-        if self.supersedes_entry(entry, time) {
+    /// Stores `entry` at ledger time `time`, unless it is superseded at `expiry_time`.
+    pub fn write_entry(&mut self, entry: &HoldEntry, time: Timestamp, expiry_time: Timestamp) {
+        if self.supersedes_entry(entry, expiry_time) {
             return;
         }
         if let Some(&number) = self.numbers.get(&entry.key) {
@@ -164,7 +164,8 @@ impl HoldTable {
     /// Adds the final `table` of the sealed shard `retired_shard`, which the bank's agents then no longer need.
     /// `heir` is the shard of this table.
     pub fn absorb_table(&mut self, table: &Self, retired_shard: ShardId, heir: ShardHistory) {
-        (table.entries.values()).for_each(|(stored_at, entry)| self.write_entry(entry, *stored_at));
+        (table.entries.values())
+            .for_each(|(stored_at, entry)| self.write_entry(entry, *stored_at, Timestamp(0)));
         self.register.merge_register(&table.register);
         self.register.retired_shards.insert(retired_shard);
         self.register.histories.insert(heir);
@@ -194,8 +195,14 @@ impl HoldTable {
         count
     }
 
-    /// Answers `request` after its write, in a state with `recovery_id` and `time`.
-    pub fn read_page(&self, request: &HoldSync, recovery_id: u64, time: Timestamp) -> HoldPage {
+    /// Answers `request` after its write, in a state with `recovery_id`, `time` and `expiry_time`.
+    pub fn read_page(
+        &self,
+        request: &HoldSync,
+        recovery_id: u64,
+        time: Timestamp,
+        expiry_time: Timestamp,
+    ) -> HoldPage {
         let mut page = HoldPage {
             register: self.register.clone(),
             entries: Vec::new(),
@@ -207,7 +214,7 @@ impl HoldTable {
             time,
             imported_histories: Vec::new(),
             has_stored_entries: (request.entries.iter())
-                .all(|entry| self.supersedes_entry(entry, time)),
+                .all(|entry| self.supersedes_entry(entry, expiry_time)),
             late_agent_mask: 0,
         };
         let Some(cursor) = request.cursor else {

@@ -376,7 +376,7 @@ async fn serve_ledger(
             }
             LedgerRequest::Witnessed(_, _, BankRequest::SyncHolds(sync)) => {
                 holds.register.merge_register(&sync.register);
-                let page = holds.read_page(&sync, 0, LEDGER_START_TIME);
+                let page = holds.read_page(&sync, 0, LEDGER_START_TIME, LEDGER_START_TIME);
                 let request = BankRequest::SyncHolds(sync);
                 LedgerCall { request, responder }.respond(BankResponse::Holds(page.into()));
             }

@@ -75,8 +75,11 @@ impl State {
     /// Returns whether each of the active `claims` of a hold can be funded, or adds nothing to one that can.
     /// A claim must not be declined later, nor expire at a sibling before the funding arrives there.
     fn can_fund_claims(&self, host: &impl Host, claims: &[Arc<Claim>]) -> bool {
-        let end_time = (self.get_latest_time(host)).add_ms(REPLICATION_TIMEOUT.as_millis() as u64);
-        let is_fundable = |claim: &Claim| !claim.is_unsettled() && claim.is_active(end_time);
+        let clocks = self.read_expiry_clocks(host);
+        let is_fundable = |claim: &Claim| {
+            let end_time = (clocks.get_time(claim)).add_ms(REPLICATION_TIMEOUT.as_millis() as u64);
+            !claim.is_unsettled() && claim.is_active(end_time)
+        };
         let is_covered =
             |claim| (claims.iter()).any(|other| is_fundable(other) && other.covers_claim(claim));
         (claims.iter()).all(|claim| is_fundable(claim) || is_covered(claim))
@@ -161,7 +164,7 @@ impl HoldKeeper {
         decide: &impl Fn(&State) -> Decision,
     ) -> Decision {
         let attempt = Attempt::new(self, hold_id);
-        self.read_linearizably(host, |_, _| ()).await?;
+        self.read_linearizably(host, |_| ()).await?;
         let message = wire::encode(&SiblingMessage::Prepare(hold_id.to_owned()));
         let epochs = self.cover_siblings(host, message).await?;
         let (epoch, claims) = {

@@ -75,7 +75,7 @@ impl HoldKeeper {
     async fn settle_claims(&self, host: &impl Host, mut is_selected: impl FnMut(ClaimId) -> bool) {
         let (claims, mut silent_shards) = {
             let state = &mut *self.state.lock();
-            let time = state.get_time(host);
+            let time = state.read_expiry_clocks(host).get_deletion_time();
             state.store.remove_ended_claims(time);
             let claims =
                 (state.store.list_unsettled_claims()).filter(|claim| is_selected(claim.id));

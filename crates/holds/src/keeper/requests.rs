@@ -121,9 +121,8 @@ impl HoldKeeper {
 
     /// Returns the error for a new claim of `hold_id`, which this agent has as funded.
     async fn confirm_funding(&self, host: &impl Host, hold_id: &str) -> HoldError {
-        let read = self.read_committed(host, Some(hold_id), |state, _| {
-            state.has_funded_claim(hold_id)
-        });
+        let read =
+            self.read_committed(host, Some(hold_id), |state| state.has_funded_claim(hold_id));
         match read.await {
             Ok(true) => HoldError::Funded,
             Ok(false) => HoldError::Contended,
@@ -252,18 +251,17 @@ impl HoldKeeper {
             .ok_or(HoldError::NoShard)
     }
 
-    /// Calls `read_state` with the ledger time, in a state that has every acknowledged claim and change.
+    /// Calls `read_state` once a shard has given its time, in a state that has every acknowledged claim and change.
     pub(super) async fn read_linearizably<T>(
         &self,
         host: &impl Host,
-        mut read_state: impl FnMut(&mut State, Timestamp) -> T,
+        mut read_state: impl FnMut(&mut State) -> T,
     ) -> Result<T, HoldError> {
         self.wait_for_catch_up(|_, _| Some(())).await?;
         // Every shard has a fence that has let a claim skip this agent.
         self.write_to_shards(host, Vec::new()).await?;
         let read_timed_state = |state: &mut State, _| {
-            let time = state.get_time(host);
-            (time > Timestamp::default()).then(|| read_state(state, time))
+            (state.get_time(host) > Timestamp::default()).then(|| read_state(state))
         };
         self.wait_for_catch_up(read_timed_state).await
     }
@@ -273,11 +271,9 @@ impl HoldKeeper {
         &self,
         host: &impl Host,
         hold_id: Option<&str>,
-        mut read_state: impl FnMut(&mut State, Timestamp) -> T,
+        mut read_state: impl FnMut(&mut State) -> T,
     ) -> Result<T, HoldError> {
-        let read = self.read_linearizably(host, |state, time| {
-            (read_state(state, time), state.get_epoch())
-        });
+        let read = self.read_linearizably(host, |state| (read_state(state), state.get_epoch()));
         let (output, epoch) = read.await?;
         self.commit_known_changes(host, hold_id).await?;
         // A join can have replaced a change with that of a sibling.
@@ -293,8 +289,9 @@ impl HoldKeeper {
         after: &str,
         max_count: usize,
     ) -> Result<Vec<Hold>, HoldError> {
-        self.read_committed(host, None, |state, time| {
-            let holds = (state.store.list_holds(after, time)).filter(|hold| hold.id != after);
+        self.read_committed(host, None, |state| {
+            let clocks = state.read_expiry_clocks(host);
+            let holds = (state.store.list_holds(after, clocks)).filter(|hold| hold.id != after);
             holds.take(max_count).collect()
         })
         .await
@@ -302,7 +299,7 @@ impl HoldKeeper {
 
     /// Returns the active hold with `hold_id`.
     pub async fn get_hold(&self, host: &impl Host, hold_id: &str) -> Result<Hold, HoldError> {
-        let claims = self.read_committed(host, Some(hold_id), |state, _| {
+        let claims = self.read_committed(host, Some(hold_id), |state| {
             state.list_active_claims(host, hold_id)
         });
         Hold::from_claims(claims.await?).ok_or(HoldError::NotFound)

@@ -43,6 +43,24 @@ fn hold_counts_its_largest_claim_once_for_any_applicant_and_not_in_its_own_check
 }
 
 #[test]
+fn step_of_the_clocks_ends_no_hold_and_delays_no_later_one() {
+    const STEP_MS: u64 = 30 * 86_400_000;
+    run_world(0, 1, 1, async |world| {
+        let process = world.get_process(0);
+        process
+            .run_check(build_request("earlier", 10), Approved)
+            .await;
+        world.step_clocks(STEP_MS);
+        sleep_ms(5000).await;
+        assert_eq!(process.cast_vote(0, &["b-1"], None).await, Some(vec![10]));
+        assert!(process.keeper.get_hold(&process, "earlier").await.is_ok());
+        process.run_check(build_request("later", 1), Approved).await;
+        world.skip_time(STEP_MS / 2);
+        assert_eq!(process.cast_vote(0, &["b-1"], None).await, Some(vec![]));
+    })
+}
+
+#[test]
 fn claim_is_released_only_on_proof_and_otherwise_when_it_expires() {
     run_world(0, 1, 1, async |world| {
         let process = world.get_process(0);

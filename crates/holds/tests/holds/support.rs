@@ -14,6 +14,7 @@ use bulwark_holds::{
 };
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes, PositionQuery},
+    expiry_clock::ExpiryClock,
     hold_table::{ClaimWrite, HoldPage, HoldSync, HoldTable},
     ids::{JobId, ShardId},
     keys::RootSecret,
@@ -60,6 +61,7 @@ pub struct World {
     pub rng: RefCell<ChaCha8Rng>,
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
+    clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
     pub schemes: RefCell<IdSchemes>,
     pub shards: RefCell<Vec<TestShard>>,
     pub agents: RefCell<Vec<TestAgent>>,
@@ -96,6 +98,7 @@ pub fn run_world<T>(
             secret: Arc::new(RootSecret::generate(&mut rng)).into(),
             rng: rng.into(),
             has_lost_secret: false.into(),
+            clock_steps: RefCell::default(),
             schemes: Default::default(),
             shards: vec![TestShard::default(); shard_count.into()].into(),
             agents: Vec::from_iter((0..agent_count).map(|_| TestAgent::default())).into(),
@@ -153,6 +156,13 @@ pub fn build_request(hold_id: &str, cents: u64) -> Request<'_> {
 impl World {
     pub fn get_time(&self) -> Timestamp {
         START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64 + self.skipped_ms.get())
+    }
+
+    /// Like [`Self::skip_time`], for a step of the replicas' clocks that no monotonic clock confirms.
+    pub fn step_clocks(&self, duration_ms: u64) {
+        let start = self.get_time();
+        self.skip_time(duration_ms);
+        self.clock_steps.borrow_mut().push((start, self.get_time()));
     }
 
     /// Advances ledger time without running the periodic tasks.
@@ -299,7 +309,7 @@ impl World {
             && self.get_time() < submission.deadline
             && (shard.table).admits_claim(&submission.write, shard.recovery_id);
         if is_admitted {
-            (shard.table).write_entry(&submission.write.entry, self.get_time());
+            (shard.table).write_entry(&submission.write.entry, self.get_time(), self.get_time());
             shard.jobs.insert(submission.job_id, JobOutcome::Live);
         }
         is_admitted
@@ -396,7 +406,7 @@ impl Process {
             ShardId(shard),
             world.shards.borrow()[usize::from(shard)].recovery_id,
         );
-        let claims = (self.keeper).find_held_claims(history, rows, &schemes, world.get_time());
+        let claims = (self.keeper).find_held_claims(self, history, rows, &schemes);
         let claims = claims.await.ok()?;
         let (book, epoch) = (world.read_book(claims.list_loans()), claims.epoch);
         let (amounts, output) = (claims.list_amounts(&book).into_iter(), read_book());
@@ -467,6 +477,13 @@ impl Host for Process {
         Some(self.world.get_time())
     }
 
+    fn get_expiry_clock(&self, _: ShardId) -> Option<ExpiryClock> {
+        Some(ExpiryClock {
+            gaps: self.world.clock_steps.borrow().clone(),
+            ..ExpiryClock::new(self.world.get_time())
+        })
+    }
+
     async fn sync_shard(&self, id: ShardId, request: HoldSync) -> Option<HoldPage> {
         let apply_request = async move |world: Rc<World>| {
             let indexes = 0..world.agents.borrow().len() as u8;
@@ -485,11 +502,13 @@ impl Host for Process {
             shard.table.remove_expired_entries(time, usize::MAX);
             shard.table.register.merge_register(&request.register);
             (shard.table.register.retired_shards).extend(imported_histories.iter().map(|h| h.0));
-            (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time));
+            (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time, time));
             Some(HoldPage {
                 late_agent_mask,
                 imported_histories,
-                ..shard.table.read_page(&request, shard.recovery_id, time)
+                ..shard
+                    .table
+                    .read_page(&request, shard.recovery_id, time, time)
             })
         };
         let handle_request = move |world| spawn_local(async move { apply_request(world).await });

@@ -54,7 +54,12 @@ impl Ledger {
             let table = state.get_hold_table(bank);
             HoldPage {
                 imported_histories: state.list_imported_histories().collect(),
-                ..table.read_page(&request, state.get_recovery_id(), state.get_time())
+                ..table.read_page(
+                    &request,
+                    state.get_recovery_id(),
+                    state.get_time(),
+                    state.get_expiry_time(),
+                )
             }
         };
         let (topology, now) = ((self.get_view)().topology, Instant::now());
@@ -70,6 +75,7 @@ impl Ledger {
         let state = &self.shared.core.lock().state;
         let table = state.get_hold_table(bank);
         table.register.includes_register(&request.register)
-            && (request.entries.iter()).all(|entry| table.supersedes_entry(entry, state.get_time()))
+            && (request.entries.iter())
+                .all(|entry| table.supersedes_entry(entry, state.get_expiry_time()))
     }
 }

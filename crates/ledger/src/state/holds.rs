@@ -68,8 +68,8 @@ impl LedgerState {
     }
 
     pub(super) fn store_claim(&mut self, bank: BankId, claim: &ClaimWrite) {
-        let time = self.time;
-        self.get_mutable_table(bank).write_entry(&claim.entry, time);
+        let (time, expiry_time) = (self.time, self.get_expiry_time());
+        (self.get_mutable_table(bank)).write_entry(&claim.entry, time, expiry_time);
     }
 
     pub(super) fn write_holds(
@@ -79,6 +79,7 @@ impl LedgerState {
         entries: &[HoldEntry],
     ) {
         let (time, has_space) = (self.time, self.has_hold_space(bank, CHANGE_LIMIT_FACTOR));
+        let expiry_time = self.get_expiry_time();
         let table = self.get_mutable_table(bank);
         let mut merged = table.register.clone();
         merged.merge_register(register);
@@ -87,7 +88,7 @@ impl LedgerState {
         }
         for entry in entries {
             if has_space || table.has_space_of(entry) {
-                table.write_entry(entry, time);
+                table.write_entry(entry, time, expiry_time);
             }
         }
     }
@@ -97,10 +98,10 @@ impl LedgerState {
             true => MAX_EXPIRED_ENTRY_COUNT,
             false => usize::MAX,
         };
+        let time = self.get_expiry_time();
         for bank in self.banks.values_mut() {
-            if max_count > 0 && bank.holds.find_expired_entry(self.time).is_some() {
-                max_count -=
-                    Arc::make_mut(&mut bank.holds).remove_expired_entries(self.time, max_count);
+            if max_count > 0 && bank.holds.find_expired_entry(time).is_some() {
+                max_count -= Arc::make_mut(&mut bank.holds).remove_expired_entries(time, max_count);
             }
         }
     }

@@ -287,9 +287,12 @@ impl LedgerState {
                 self.max_timeout_ms = self.max_timeout_ms.max(max_timeout_ms);
             }
             PageContent::Holds { bank, entries } => {
+                // From version 7 on, the source keeps entries that had expired in ledger time when it stored them.
+                let expiry_time = (self.parameters.version >= 7).then(|| self.get_expiry_time());
                 let table = self.get_mutable_table(bank);
-                (entries.iter())
-                    .for_each(|(stored_at, entry)| table.write_entry(entry, *stored_at));
+                for (stored_at, entry) in entries {
+                    table.write_entry(&entry, stored_at, expiry_time.unwrap_or(stored_at));
+                }
             }
             PageContent::Registers {
                 bank,

@@ -82,9 +82,6 @@ use crate::command::{Command, CommandResult};
 /// The longest interval between entries while a lease is live. The leader appends ticks to keep it.
 pub const LEASE_TICK_INTERVAL_MS: u64 = 100;
 
-/// An agent that was down for more elections cannot report a rollback before them. It is part of the stored format.
-const MAX_TERM_GAP_COUNT: usize = 16_384;
-
 /// The replicated state of one shard.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct LedgerState {
@@ -97,7 +94,7 @@ pub struct LedgerState {
     /// The start and the end of the newest outage or change of leader.
     pub(crate) suspended_at: Timestamp,
     pub(crate) resumed_at: Timestamp,
-    /// The newest changes of leader, from version 6 on.
+    /// The newest and the longest changes of leader, from version 6 on.
     pub(crate) term_gaps: Vec<TermGap>,
     /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`] without an agent.
     pub(crate) lost_since: Option<Timestamp>,
@@ -185,8 +182,7 @@ impl LedgerState {
                 end: Timestamp(entry.time_ms),
             });
             if self.parameters.version >= 7 {
-                let excess_count = self.term_gaps.len().saturating_sub(MAX_TERM_GAP_COUNT);
-                self.term_gaps.drain(..excess_count);
+                self.trim_term_gaps();
             }
         }
         self.index = entry.index;

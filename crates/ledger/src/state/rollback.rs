@@ -13,6 +13,9 @@ use bulwark_types::{
 use super::{Event, JobKey, LedgerState};
 use crate::command::Command;
 
+/// It is part of the stored format.
+const MAX_TERM_GAP_COUNT: usize = 16_384;
+
 /// The interval between one leader's last entry and the next one's first.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) struct TermGap {
@@ -31,6 +34,20 @@ pub(crate) struct LossReport {
 }
 
 impl LedgerState {
+    /// Beyond the limit, drops the shortest gap of the older half. A rollback takes restarts, so its gap is long.
+    pub(super) fn trim_term_gaps(&mut self) {
+        if self.term_gaps.len() > MAX_TERM_GAP_COUNT {
+            let older_gaps = self
+                .term_gaps
+                .iter()
+                .enumerate()
+                .take(MAX_TERM_GAP_COUNT / 2);
+            let shortest = older_gaps.min_by_key(|(_, gap)| gap.end.get_ms_since(gap.start));
+            self.term_gaps
+                .remove(shortest.map_or(0, |(index, _)| index));
+        }
+    }
+
     /// Returns the first gap that ends after `time`.
     fn find_term_gap(&self, time: Timestamp) -> Option<&TermGap> {
         (self.term_gaps).get(self.term_gaps.partition_point(|gap| gap.end <= time))
@@ -156,5 +173,28 @@ impl LedgerState {
         }
         let times = state.loss_reports.values().map(|report| report.lost_since);
         times.chain(state.lost_since).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{state::Parameters, testing::TestLog};
+
+    #[test]
+    fn term_gaps_are_bounded_and_keep_an_old_long_one() {
+        let mut log = TestLog::default();
+        let parameters = Parameters {
+            version: 7,
+            ..Parameters::INITIAL
+        };
+        log.append_entry(1, &[Command::SetParameters(parameters)]);
+        let lost_time = log.now.add_ms(500);
+        for delay_ms in [5000].into_iter().chain([100; MAX_TERM_GAP_COUNT + 10]) {
+            log.is_new_term = true;
+            log.append_entry(delay_ms, &[]);
+        }
+        assert_eq!(log.state.term_gaps.len(), MAX_TERM_GAP_COUNT);
+        assert!(log.state.has_skipped_entry(2, lost_time));
     }
 }

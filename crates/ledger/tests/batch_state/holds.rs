@@ -8,6 +8,7 @@ use bulwark_types::{
     batch::RowSet,
     hold_table::{ClaimWrite, HoldAgent, HoldEntry, HoldRegister, MAX_HOLD_ENTRY_BYTES},
     ids::BankId,
+    time::Timestamp,
 };
 
 use crate::support::{BANK, GROUPS, Scenario};
@@ -66,6 +67,8 @@ fn claim_is_stored_with_its_job_unless_an_agent_has_joined_since() {
     assert_eq!(keys, [1_u128.to_be_bytes()]);
     assert!(LedgerState::decode(&state.encode()).unwrap() == *state);
     scenario.append_tick(100_001);
+    scenario.apply_command(scenario.log.build_elapsed_time(Timestamp(0)));
+    scenario.append_tick(1);
     assert_eq!(scenario.log.state.count_hold_bytes(), 0);
 }
 
@@ -129,9 +132,30 @@ fn one_log_entry_deletes_a_bounded_number_of_expired_entries() {
             entries,
         });
     }
-    for (delay_ms, expected_count) in [(200_000, 888), (1, 376), (1, 0)] {
-        scenario.append_tick(delay_ms);
+    scenario.append_tick(200_000);
+    let elapsed_time = scenario.log.build_elapsed_time(Timestamp(0));
+    scenario.log.append_entry(0, &[elapsed_time]);
+    for expected_count in [888, 376, 0] {
+        scenario.append_tick(1);
         let counts = banks.map(|bank| scenario.log.state.get_hold_table(bank).entries.size());
         assert_eq!(counts.iter().sum::<usize>(), expected_count);
     }
+}
+
+#[test]
+fn step_of_the_clocks_deletes_no_entry_and_drops_no_write() {
+    let mut scenario = Scenario::new();
+    let entries = [0, 1].map(|number| build_entry(&scenario, number, 160));
+    for entry in entries {
+        scenario.apply_command(Command::WriteHolds {
+            bank: BANK,
+            register: Box::default(),
+            entries: vec![entry],
+        });
+        scenario.append_tick(86_400_000);
+        let log = &mut scenario.log;
+        log.append_entry(0, &[log.build_elapsed_time(log.now)]);
+        scenario.append_tick(1);
+    }
+    assert_eq!(scenario.log.state.get_hold_table(BANK).entries.size(), 2);
 }
