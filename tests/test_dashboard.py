@@ -1,5 +1,6 @@
 """The live status page, in Chromium, against what the clients of a real cluster received."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -18,7 +19,7 @@ from local_cluster import (
 )
 from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
-HEALTHY = "No process is down."
+HEALTHY = "No agent, replica or worker is down."
 OUTCOMES = [
     *["succeeded", "incomplete", "failed", "expired"],
     *["overloaded", "contributor_failed", "policy_unavailable", "unknown"],
@@ -94,6 +95,33 @@ def test_history_survives_a_reload_and_the_port_a_restart(tmp_path: Path, page: 
         assert restarted_cluster.dashboard_url == cluster.dashboard_url
         expect(page.get_by_role("status")).to_have_text(HEALTHY)
         expect(page.locator("#verdicts")).to_have_text("3")
+
+
+def test_new_dashboard_names_its_period_and_fits_a_narrow_screen(
+    cluster: Cluster, page: Page
+) -> None:
+    page.set_viewport_size({"width": 320, "height": 800})
+    with run_command("dashboard", "--directory", str(cluster.directory)) as url:
+        open_page(page, url)
+        expect(page.locator("#on-time-note")).to_have_text(re.compile(r"of all checks, last \d+ s"))
+        overflow = """(() => {
+            const table = document.querySelector("table");
+            table.querySelectorAll("td").forEach((cell) => (cell.textContent = "1,234,567"));
+            return table.parentElement.scrollWidth - table.parentElement.clientWidth;
+        })()"""
+        assert page.evaluate(overflow) == 0
+
+
+def test_banner_stays_unchanged_during_an_outage(cluster: Cluster, page: Page) -> None:
+    assert cluster.run_checks(1) == {"succeeded": 1}
+    cluster.kill_processes("ledger:0:0", "ledger:0:2", "ledger:0:4")
+    status = page.get_by_role("status")
+    expect(status).to_contain_text("Replicas down: ledger:0:0, ledger:0:2, ledger:0:4")
+    texts = set()
+    for _ in range(40):
+        texts.add(status.inner_text())
+        page.wait_for_timeout(200)
+    assert len(texts) <= 2, texts
 
 
 def test_refusals_of_all_banks_are_counted_across_a_new_leader(

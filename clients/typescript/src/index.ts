@@ -71,6 +71,15 @@ export async function verifyJob(
   jwks: JSONWebKeySet,
   { request, policy }: { request?: CheckRequest; policy?: PolicyFile } = {},
 ): Promise<VerifiedJob> {
+  try {
+    return await verifyMembers(job, jwks, request, policy);
+  } catch (error) {
+    if (error instanceof VerificationError) throw error;
+    throw new VerificationError(`the job, the key set, the request or the policy is malformed: ${error}`, { cause: error });
+  }
+}
+
+async function verifyMembers(job: Job, jwks: JSONWebKeySet, request?: CheckRequest, policy?: PolicyFile): Promise<VerifiedJob> {
   ensure(typeof job.receipt === "string", `the job is ${job.state}, and has no receipt`);
   const payload = await decodeReceipt(job.receipt, jwks);
   const verdict = payload.state === "succeeded" ? unmaskVerdict(payload, job) : undefined;

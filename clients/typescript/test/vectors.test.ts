@@ -21,6 +21,24 @@ for (const { name, job, request, policy, is_valid: isValid } of vectors.cases) {
   });
 }
 
+test("an altered member raises no other error", async () => {
+  const vector = vectors.cases.find((vector: any) => vector.is_valid && vector.request);
+  let rejectedCount = 0;
+  for (const value of [undefined, null, 1, "x", ["00"], { a: 1 }]) {
+    for (const part of ["job", "request"]) {
+      for (const name of [...Object.keys(vector[part]), "contributors"]) {
+        const altered = structuredClone(vector);
+        altered[part][name] = value;
+        await verifyJob(altered.job, vectors.jwks, { request: altered.request }).catch((error) => {
+          assert.ok(error instanceof VerificationError, `${part}.${name}: ${error}`);
+          rejectedCount += 1;
+        });
+      }
+    }
+  }
+  assert.ok(rejectedCount >= 48);
+});
+
 test("documents of every release verify", async () => {
   const paths = readdirSync(new URL("tests/released", ROOT_DIRECTORY), { recursive: true, encoding: "utf8" });
   let verifiedCount = 0;

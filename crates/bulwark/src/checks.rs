@@ -121,9 +121,10 @@ pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
         );
         let verify = || {
             let text = text?;
-            // A map drops a repeated member, and the typed parser an unknown one.
+            // The typed parser drops an unknown member.
             let document = serde_json::from_str(text.get())?;
             let members = serde_json::from_str(text.get())?;
+            crate::unique_members::check_unique_members(&text)?;
             verify_members(arguments, &jwks, &document, &members, is_export)
         };
         verify().with_context(|| format!("{}, document {document_count}", path.display()))?;

@@ -16,6 +16,7 @@ mod node;
 mod provision;
 mod rotate;
 mod runtime;
+mod unique_members;
 mod up;
 
 use std::process::ExitCode;

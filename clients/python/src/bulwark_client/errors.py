@@ -1,6 +1,7 @@
 """The exceptions of this package."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any
 
 
@@ -43,3 +44,14 @@ class OutcomeUnknownError(BulwarkError):
 
 class VerificationError(BulwarkError):
     """A receipt, a verdict or a webhook does not verify."""
+
+
+@contextmanager
+def reject_malformed_members(subject: str) -> Iterator[None]:
+    """Turns the error of a missing or mistyped member into `VerificationError`."""
+    try:
+        yield
+    except BulwarkError:
+        raise
+    except (AttributeError, KeyError, OverflowError, TypeError, ValueError) as error:
+        raise VerificationError(f"{subject} is malformed: {error!r}") from error

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, fields
 from datetime import date, datetime
 from typing import Any, Literal, Self, TypeVar
 
-from .errors import VerificationError
+from .errors import VerificationError, reject_malformed_members
 
 JobState = Literal["queued", "leased", "succeeded", "failed", "expired"]
 HoldState = Literal["pending", "approved", "funded"]
@@ -171,8 +171,9 @@ class Job:
     """The paths of the document's members that this class lacks. `asdict` omits it."""
 
     @classmethod
+    @reject_malformed_members("the job document")
     def from_document(cls, document: Mapping[str, Any]) -> Self:
-        """Converts the parsed JSON of a job document."""
+        """Converts the parsed JSON of a job document, or raises `VerificationError`."""
         decided_at = document.get("decided_at")
         verdict = document.get("verdict")
         policy = document.get("policy")

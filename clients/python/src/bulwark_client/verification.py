@@ -9,7 +9,7 @@ import jwt
 from standardwebhooks.webhooks import Webhook, WebhookVerificationError
 
 from .commitments import MODULUS, derive_mask
-from .errors import InvalidArgumentError, VerificationError
+from .errors import InvalidArgumentError, VerificationError, reject_malformed_members
 from .models import Job, PolicyId, Verdict, select_fields
 from .request_verification import verify_request
 
@@ -24,6 +24,7 @@ class VerifiedReceipt(dict[str, Any]):
     unsigned_members: tuple[str, ...] = ("decided_at", "fee_cents")
 
 
+@reject_malformed_members("the job, the key set, the request or the policy")
 def verify_job(
     job: Job,
     jwks: Mapping[str, Any],

@@ -41,13 +41,19 @@ let statusTime = null;
 
 const countRecent = ({ intervals, status_time_ms }, outcomes) => countEvents(intervals, outcomes, status_time_ms - WINDOW_MS);
 
+/** Names the period of the recent figures, which is shorter than a minute after the dashboard's start. */
+function describeWindow({ intervals, status_time_ms }) {
+  const durationMs = status_time_ms - Math.min(status_time_ms, ...intervals.map(({ start_ms }) => start_ms));
+  return durationMs < WINDOW_MS - MAX_STATUS_AGE_MS ? `last ${Math.floor(durationMs / 1000)} s` : "last minute";
+}
+
 function renderOnTime(history, { shards, banks, awaitsReports }) {
   const [minSucceeded, maxSucceeded] = countRecent(history, ["succeeded"]);
   const [minLost, maxLost] = countRecent(history, [...REFUSALS, ...MISSES]);
   const bounds = [maxLost ? (10_000 * minSucceeded) / (minSucceeded + maxLost) : 10_000, maxSucceeded && (10_000 * maxSucceeded) / (maxSucceeded + minLost)];
   // Rounded down, so that one miss never shows as 100%.
   let value = maxSucceeded + maxLost ? `${formatBounds(bounds, (bound) => Math.floor(bound) / 100)}%` : "–";
-  let note = "of all checks, last minute";
+  let note = `of all checks, ${describeWindow(history)}`;
   if (shards.some((shard) => !shard.isServing)) [value, note] = ["Unknown", "a shard counts no checks"];
   else if (banks.some((bank) => bank.isDown)) [value, note] = ["Unknown", "a bank's requests reach no agent"];
   else if (awaitsReports) [value, note] = ["Unknown", "an agent has not reported"];
@@ -68,6 +74,7 @@ function renderFigures(history, histogram, health) {
   let cumulativeCount = 0;
   const bucket = histogram.findIndex((count) => (cumulativeCount += count) >= 0.99 * succeededCount);
   renderOnTime(history, health);
+  for (const label of document.querySelectorAll(".window")) label.textContent = describeWindow(history);
   replaceContent("goodput", formatRate(["succeeded"]));
   replaceContent("refused", isCounting ? formatRate(REFUSALS) : "Unknown");
   replaceContent("latency", health.isTotalOutage ? "Unknown" : succeededCount ? `< ${formatDuration(2 ** bucket)}` : "–");
@@ -151,7 +158,7 @@ function renderHistory(history) {
   replaceContent("agents", buildProcessList(health.banks.flatMap((bank) => bank.agents)));
   const isCounting = health.shards.every((shard) => shard.isServing);
   document.querySelector("main").className = isCounting ? "" : "incomplete";
-  const problems = health.problems.length ? health.problems : [["good", "No process is down."]];
+  const problems = health.problems.length ? health.problems : [["good", "No agent, replica or worker is down."]];
   return [...problems, ...describeLosses(history)];
 }
 

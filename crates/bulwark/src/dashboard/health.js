@@ -107,7 +107,7 @@ function* describeOutages(shards, groups, banks, view) {
   for (const shard of shards) {
     const scope = shards.length === 1 ? "Every check" : "Every check of this shard";
     if (!shard.isServing) {
-      yield ["bad", `Shard ${shard.id} has no leader with a quorum, as ${view.name} sees it. ${scope} fails.`];
+      yield ["bad", `Shard ${shard.id} has no leader with a quorum, as the polled agent sees it. ${scope} fails.`];
       const [recovering, down] = ["recovering", "down"].map((expected) => shard.replicas.filter(({ state }) => state === expected));
       if (recovering.length && down.length) {
         yield ["bad", `Shard ${shard.id} waits for the return of ${listNames(down)}. Until then, ${listNames(recovering)} may be unable to recover and vote.`];
