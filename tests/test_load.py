@@ -54,6 +54,22 @@ def test_admitted_jobs_meet_the_default_timeout_on_a_saturated_host(tmp_path: Pa
     check_admitted_jobs(report)
 
 
+@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LOAD3")
+def test_starved_agent_causes_no_refusal(tmp_path: Path) -> None:
+    pause = {"action": "pause", "target": "bank:bank-19", "duration_ms": 2200}
+    check_refusals(run_bench(tmp_path, 100, [{**pause, "at_ms": 2500 * n} for n in range(4)]), 0.1)
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LOAD10")
+def test_idle_shard_admits_checks_with_a_short_timeout(tmp_path: Path) -> None:
+    check_refusals(run_bench(tmp_path, 2, [], options="--groups 6 --timeout-ms 250"), 0)
+
+
+def check_refusals(report: dict[str, int], max_fraction: float) -> None:
+    if report["overloaded_count"] > max_fraction * report["offered_count"]:
+        raise KnownBugError(f"{report['overloaded_count']} of {report['offered_count']} got 429")
+
+
 def build_link_limits(targets: list[str], mbit_per_second: float) -> list[dict[str, object]]:
     fault = {"at_ms": 0, "action": "network_limit", "mbit_per_second": mbit_per_second}
     return [{**fault, "target": target} for target in targets]
@@ -66,13 +82,15 @@ def check_admitted_jobs(report: dict[str, int]) -> None:
 
 
 def run_bench(
-    directory: Path, rate: int, faults: list[dict[str, object]], *wrapper: str
+    directory: Path,
+    rate: int,
+    faults: list[dict[str, object]],
+    *wrapper: str,
+    options: str = "--groups 2",
 ) -> dict[str, int]:
     """Runs `bulwark bench` under the command `wrapper`, and returns the counts of its report."""
     (directory / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
-    arguments = (
-        f"bench --groups 2 --seed 1 --banks 20 --consortium-wide --duration 10 --rate {rate}"
-    )
+    arguments = f"bench {options} --seed 1 --banks 20 --consortium-wide --duration 10 --rate {rate}"
     command = [
         *wrapper,
         BINARY,

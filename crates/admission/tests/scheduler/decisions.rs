@@ -227,3 +227,57 @@ fn small_saved_row_passes_a_large_one_that_no_group_can_take() {
     let groups = [build_group(0, 6), build_group(1, 6)];
     assert_eq!(poll_at(scheduler, &groups, 0), [build_batch(1, &[1])]);
 }
+
+fn list_collected_keys(decisions: Vec<Decision<usize>>) -> Vec<usize> {
+    let batches = decisions.into_iter().filter_map(|decision| match decision {
+        Decision::Collect { rows, .. } => Some(rows),
+        _ => None,
+    });
+    batches.flatten().collect()
+}
+
+#[test]
+#[should_panic(expected = "LOAD2: the other bank's row waits")]
+fn burst_that_resumes_after_an_outage_leaves_room_for_another_bank() {
+    let (groups, row_count) = ([build_group(0, 100)], 2000);
+    let demands = (0..row_count).map(|_| build_demand(0, 60_000, RowClass::New));
+    let (scheduler, mut keys) = (&mut create_scheduler(demands), Vec::new());
+    for elapsed_ms in (0..10_000).step_by(10) {
+        for key in list_collected_keys(poll_at(scheduler, &groups, elapsed_ms)) {
+            scheduler.suspend_row(key, START.add_ms(elapsed_ms));
+            keys.push(key);
+        }
+    }
+    let now = START.add_ms(10_000);
+    keys.iter().for_each(|&key| scheduler.mark_ready(key, now));
+    let demand = RowDemand {
+        received_at: now,
+        ..build_demand(1, 13_000, RowClass::New)
+    };
+    scheduler.enqueue_row(row_count, demand, now);
+    // The group's supply is constant, as if it finished each lease at once.
+    let is_collected = (10_000..10_100).step_by(10).any(|elapsed_ms| {
+        list_collected_keys(poll_at(scheduler, &groups, elapsed_ms)).contains(&row_count)
+    });
+    assert!(
+        is_collected,
+        "LOAD2: the other bank's row waits for {} rows",
+        keys.len()
+    );
+}
+
+#[test]
+#[should_panic(expected = "LOAD8: background rows use")]
+fn background_rows_keep_the_reserve_of_their_only_group() {
+    let mut groups = [build_group(0, 100), build_group(1, 100)];
+    groups[1].stock_block_count /= 2;
+    let scheduler = &mut create_scheduler([build_demand(0, 30_000, RowClass::Background); 4]);
+    for elapsed_ms in (0..3000).step_by(10) {
+        let is_permitted = |_, group| group == GroupId(1);
+        let decisions = scheduler.poll_decisions(&groups, is_permitted, START.add_ms(elapsed_ms));
+        assert!(
+            list_collected_keys(decisions).is_empty(),
+            "LOAD8: background rows use the reserve"
+        );
+    }
+}

@@ -7,6 +7,7 @@ mod changing_loads;
 mod decisions;
 mod known_misses;
 mod model;
+mod open_bugs;
 mod overload;
 mod recovery;
 

@@ -321,3 +321,19 @@ fn failed_callbacks_that_a_restore_has_removed_are_dropped() {
         assert_eq!(simulation.schedule.count_waiting(), 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "TOOL5: a new callback has waited")]
+fn new_callbacks_overtake_those_of_a_stall() {
+    let mut simulation = Simulation::new();
+    simulation.endpoint_capacity = 0;
+    simulation.run_steps(1500, 1, |_| true);
+    simulation.endpoint_capacity = 2;
+    let first_sequence = simulation.outbox.last_sequence + 1;
+    simulation.run_steps(3000, 1, |_| true);
+    let latency_ms = simulation.get_max_latency_ms(first_sequence);
+    assert!(
+        latency_ms < 1000,
+        "TOOL5: a new callback has waited {latency_ms} ms"
+    );
+}
