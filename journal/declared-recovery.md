@@ -88,3 +88,5 @@ which may never return. So history 1 gets them too.
 
 Another bank's report does not separate them: in history 2 a lying bank sends the same one, and would cancel honest banks' outcomes. Losing every resumed decision at every recovery does not either, since B delivers the expiry
 before anyone declares one.
+
+A later review found that this argument overlooks the workers, and [repaired it](bugs/rollback-gives-success-and-expiry.md). A recovery from intact logs now [keeps the live jobs](bugs/intact-recovery-loses-live-jobs.md).

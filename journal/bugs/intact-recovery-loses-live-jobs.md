@@ -11,4 +11,4 @@ Against a rolled-back founder, they stay disputable: if an agent names an entry 
 
 **Tests.** `a_recovery_from_intact_logs_gives_each_live_job_its_verdict`, `a_rolled_back_founder_gives_no_kept_job_a_second_result` and `an_epoch_from_intact_logs_keeps_each_job_until_its_bank_names_a_lost_entry`.
 
-**Cost.** With a rolled-back founder and two lost replicas, which are three damaged disks, LEDGER11 now also applies to a recovery. A bank that lies about its entry gets its kept jobs free, as all did before.
+**Cost.** With a rolled-back founder and two lost replicas, which are three damaged disks, [LEDGER11](rollback-gives-success-and-expiry.md) now also applies to a recovery. A bank that lies about its entry gets its kept jobs free, as all did before.

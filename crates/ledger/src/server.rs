@@ -292,7 +292,8 @@ async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
     let request = wire::decode(&incoming.payload);
     drop(incoming.payload);
     let response = match request {
-        Ok(request) => dispatch_request(ledger, incoming.from, request).await,
+        Ok(request) => ledger
+            .add_committed_entry(dispatch_request(ledger.clone(), incoming.from, request).await),
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
     incoming.responder.respond(wire::encode(&response));

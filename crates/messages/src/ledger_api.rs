@@ -45,6 +45,8 @@ pub enum LedgerRequest {
         known_term: u64,
         /// The longest wait.
         wait_ms: u32,
+        /// The newest entry that the caller has seen. A worker's tells a replica of a rollback before it leads.
+        seen_entry: Option<CommittedEntry>,
     },
     /// A request of an agent to the leader, which first logs the named record or a successor of it.
     /// Answered with [`LedgerResponse::RecordMismatch`] if it has neither.
@@ -136,6 +138,8 @@ pub enum LedgerResponse {
     EntryLost(CommittedEntry),
     /// The response to a [`GroupRequest`].
     Group(GroupResponse),
+    /// Like `Group`, with an entry up to which the log has all that the response shows.
+    WitnessedGroup(CommittedEntry, GroupResponse),
     /// The response to [`LedgerRequest::ReportKeys`].
     KeysRecorded,
     /// Whether the replica has recovered, and so counts toward the shard's majority.

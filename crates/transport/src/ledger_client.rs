@@ -133,6 +133,7 @@ impl LeaderTracker {
             let request = wire::encode(&LedgerRequest::WatchLeader {
                 known_term,
                 wait_ms: WATCH_WAIT_MS,
+                seen_entry: self.seen_entries.borrow().last().copied(),
             });
             let not_before = sleep(WATCH_RETRY_INTERVAL);
             let result = self
@@ -378,6 +379,10 @@ impl LedgerClient {
             LedgerResponse::Witnessed(entry, response) => {
                 self.record_seen_entry(entry);
                 Ok(LedgerResponse::Bank(response))
+            }
+            LedgerResponse::WitnessedGroup(entry, response) => {
+                self.record_seen_entry(entry);
+                Ok(LedgerResponse::Group(response))
             }
             LedgerResponse::OutcomeUnknown => Err(AttemptError::LeadershipLost),
             response => Ok(response),

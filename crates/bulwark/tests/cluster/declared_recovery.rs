@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, process::Command, time::Duration};
 
-use bulwark_deploy::{LocalCluster, Signal};
+use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
 use bulwark_messages::document::{DocumentState, JobDocument};
 use bulwark_messages::ledger_api::CommittedEntry;
 use bulwark_storage::decode_frame;
@@ -12,12 +12,13 @@ use bulwark_types::{
 };
 use serde_json::{Value, json};
 
+use crate::agents::connect_desks;
 use crate::membership::{generate_keys, install_revision, run_authority};
 use crate::support::{
     TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     parse_node,
-    paused_workers::{list_nodes, submit_to_paused_workers},
+    paused_workers::{is_worker, list_nodes, restart_processes, submit_to_paused_workers},
     recovery::{back_up_replica, erase_shard, recover_shard, restore_shard},
     run_successfully, wait_until,
     webhook::Webhook,
@@ -622,4 +623,75 @@ async fn a_backup_with_entries_that_a_rollback_has_lost_is_abandoned() {
         let output = inspect_backup(name).await;
         assert!(output.contains(expected), "{name}: {output}");
     }
+}
+
+/// The first agent answers with a job's success while its sibling is down. All disks then return to a time at which
+/// the job was live, and only the sibling starts. Returns its answer to a read after the deadline.
+async fn read_at_sibling_after_rollback(restarts_workers: bool) -> (u16, Value) {
+    const TIMEOUT_MS: u64 = 12_000;
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        agents_per_bank: 2,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desks, replicas) = (connect_desks(&cluster, 0), list_replicas());
+    let [agent, sibling] = ["bank:bank-00", "bank:bank-00:1"].map(parse_node);
+    let get_path = |replica| cluster.get_process(replica).unwrap().data_directory;
+    cluster.stop_process(sibling).await;
+    desks[0].run_check("alone", &build_request("alone")).await;
+    let job_id = submit_to_paused_workers(&cluster, TIMEOUT_MS).await[0].job_id;
+    let deadline = tokio::time::sleep(Duration::from_millis(TIMEOUT_MS));
+    for replica in replicas {
+        cluster.pause_process(replica).unwrap();
+        copy_directory(
+            &get_path(replica),
+            &get_path(replica).with_extension("copy"),
+        );
+    }
+    resume_processes(&cluster);
+    let decided = desks[0].wait_until_terminal(job_id).await;
+    assert_eq!(decided.state, DocumentState::Succeeded);
+
+    cluster.kill_process(agent).unwrap();
+    erase_shard(&cluster, 0);
+    let workers = list_nodes(&cluster, is_worker);
+    if restarts_workers {
+        restart_processes(&cluster, &workers);
+    }
+    deadline.await;
+    for replica in replicas {
+        fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
+        cluster.spawn_process(replica).unwrap();
+    }
+    for node in replicas.into_iter().chain(workers) {
+        (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
+    }
+    cluster.spawn_process(sibling).unwrap();
+    let mut answer = (0, Value::Null);
+    wait_until("the sibling has the shard's answer", async || {
+        let read = desks[1].build_read(&format!("/v1/checks/{job_id}"));
+        if let Ok(response) = read.send().await {
+            answer = (response.status().as_u16(), response.json().await.unwrap());
+        }
+        answer.0 == 200 || answer.1.to_string().contains("lacks an entry")
+    })
+    .await;
+    answer
+}
+
+#[tokio::test]
+async fn a_running_worker_keeps_a_rollbacks_expiry_from_a_sibling() {
+    let (status, document) = read_at_sibling_after_rollback(false).await;
+    assert_eq!(status, 503, "{document}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "LEDGER11: a job that has succeeded reads as expired")]
+async fn a_rollback_without_a_running_witness_gives_no_second_result() {
+    let (_, document) = read_at_sibling_after_rollback(true).await;
+    assert_ne!(
+        document["state"], "expired",
+        "LEDGER11: a job that has succeeded reads as expired"
+    );
 }

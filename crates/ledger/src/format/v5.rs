@@ -363,5 +363,5 @@ define_stored_types! {
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,
-    } defaults { loss_reports: Default::default(), kept_until: None, expiry_clock: Default::default() };
+    } defaults { loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, expiry_clock: Default::default() };
 }

@@ -213,6 +213,7 @@ define_stored_types! {
         Import(page: ImportPage),
         AbandonImport { origin: u16, heir: u16 },
         WithdrawLostEntry(agent: AgentId),
+        RecordWorkerReport { time: u64, lost_since: u64 },
         RecordElapsedTime(interval: MeasuredInterval),
     } without { SetSettings };
 
@@ -367,6 +368,7 @@ define_stored_types! {
         term_gaps: Vec<TermGap>,
         lost_since: Option<u64>,
         loss_reports: Vec<(AgentId, LossReport)>,
+        worker_reports: Vec<(u64, u64)>,
         kept_until: Option<u64>,
         record: Option<LoggedRecord>,
         imports: Imports,

@@ -36,6 +36,7 @@ mod supplies;
 mod validation;
 mod witness;
 mod worker_keys;
+mod worker_witnesses;
 
 use std::{
     collections::BTreeMap,
@@ -138,6 +139,7 @@ pub struct Ledger {
     check_queue: sequencer::CheckQueue,
     forwarded_banks: parking_lot::Mutex<input_forwarding::ForwardedBanks>,
     relayed_calls: relay::RelayedCalls,
+    worker_entries: parking_lot::Mutex<worker_witnesses::WorkerEntries>,
     callback_leases: callback_leases::CallbackLeases,
     callback_cursors: parking_lot::Mutex<BTreeMap<AgentId, CallbackCursor>>,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
@@ -230,6 +232,7 @@ impl Ledger {
             check_queue: Default::default(),
             forwarded_banks: Default::default(),
             relayed_calls: Default::default(),
+            worker_entries: Default::default(),
             callback_leases: Default::default(),
             callback_cursors: Default::default(),
             lease_assigner: Default::default(),
@@ -268,9 +271,11 @@ impl Ledger {
                 LedgerRequest::WatchLeader {
                     known_term,
                     wait_ms,
+                    seen_entry,
                 },
             ) => {
                 if let NodeId::Worker(worker) = caller {
+                    self.worker_entries.lock().record_entry(worker, seen_entry);
                     self.observations.lock().record_poll(worker, wait_ms);
                 }
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);

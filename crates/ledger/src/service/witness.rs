@@ -1,7 +1,7 @@
 //! Three rolled-back disks lose committed entries without a sign inside the shard. So each agent names
 //! the newest entry that it has seen of each epoch.
 //!
-//! Invariant: an agent gets no answer from a log that lacks its entry of the present epoch, nor while a sibling reports
+//! Invariant: an agent gets no answer from a log that lacks its entry of the present epoch, nor while a sibling or a worker reports
 //! one that can contradict an outcome. If the log lacks one of a former epoch, it first loses each outcome of the
 //! agent's bank that the lost entries can contradict. A report lasts as long as its agent names the entry.
 
@@ -36,7 +36,7 @@ impl Ledger {
         }
         for seen in seen_entries {
             match seen.position.epoch.cmp(&epoch) {
-                Ordering::Less => self.check_former_entry(agent, seen).await?,
+                Ordering::Less => self.check_former_entry(agent.bank, seen).await?,
                 Ordering::Equal if self.has_lost_entry(agent, seen).await? => {
                     return Ok(LedgerResponse::EntryLost(seen));
                 }
@@ -45,31 +45,34 @@ impl Ledger {
             }
         }
         self.withdraw_report(agent).await?;
-        self.require_undisputed(agent.bank)?;
+        self.require_undisputed(agent.bank).await?;
         let result = self.serve_bank(agent, record_id, request).await;
         Ok(
             match result.unwrap_or_else(|error| self.convert_error(error)) {
                 LedgerResponse::Bank(response) => {
                     // A long poll can outlast the report.
-                    self.require_undisputed(agent.bank)?;
-                    let (index, time) = {
-                        let state = &self.shared.core.lock().state;
-                        (state.index, state.time)
-                    };
-                    let position = self
-                        .replica
-                        .find_position(index)
-                        .ok_or(RequestError::OutcomeUnknown)?;
-                    let position = build_position(epoch, position);
-                    LedgerResponse::Witnessed(CommittedEntry { position, time }, response)
+                    self.require_undisputed(agent.bank).await?;
+                    let entry = self.find_committed_entry();
+                    LedgerResponse::Witnessed(entry.ok_or(RequestError::OutcomeUnknown)?, response)
                 }
                 response => response,
             },
         )
     }
 
+    /// Returns the last applied entry.
+    pub(super) fn find_committed_entry(&self) -> Option<CommittedEntry> {
+        let (index, time) = {
+            let state = &self.shared.core.lock().state;
+            (state.index, state.time)
+        };
+        let position = self.replica.find_position(index)?;
+        let position = build_position(self.config.identity.epoch, position);
+        Some(CommittedEntry { position, time })
+    }
+
     /// Returns whether the log lacks `seen`. The shard may since have given its position to another entry.
-    async fn lacks_entry(&self, seen: CommittedEntry) -> Result<bool, RequestError> {
+    pub(super) async fn lacks_entry(&self, seen: CommittedEntry) -> Result<bool, RequestError> {
         let (term, index) = (seen.position.term, seen.position.index);
         let has_entry = || {
             self.replica.has_applied(Position { term, index })
@@ -84,7 +87,7 @@ impl Ledger {
     }
 
     /// Returns the time of the last applied entry, unless it is of this leader's term.
-    fn find_open_gap_start(&self) -> Option<Timestamp> {
+    pub(super) fn find_open_gap_start(&self) -> Option<Timestamp> {
         let (index, time) = {
             let state = &self.shared.core.lock().state;
             (state.index, state.time)
@@ -93,17 +96,17 @@ impl Ledger {
         (term != Some(self.status.borrow().term)).then_some(time)
     }
 
-    async fn check_former_entry(
+    pub(super) async fn check_former_entry(
         &self,
-        agent: AgentId,
+        bank: BankId,
         seen: CommittedEntry,
     ) -> Result<(), RequestError> {
-        let (CommittedEntry { position, time }, bank) = (seen, agent.bank);
+        let CommittedEntry { position, time } = seen;
         // A follower may not have applied the start of its epoch.
         self.require_leadership()?;
         let has_outcomes = (self.shared.core.lock().state).has_former_outcomes(bank, time);
         if has_outcomes && self.lacks_entry(seen).await? {
-            tracing::error!(%agent, %position, %time, "an agent has seen a committed entry that a rollback removed before a recovery");
+            tracing::error!(%bank, %position, %time, "a witness has seen a committed entry that a rollback removed before a recovery");
             (self.propose_command(Command::LoseFormerOutcomes { bank, time })).await?;
         }
         Ok(())
@@ -142,15 +145,15 @@ impl Ledger {
         Ok(())
     }
 
-    fn require_undisputed(&self, bank: BankId) -> Result<(), RequestError> {
-        let agent = (self.shared.core.lock().state.list_disputing_agents(bank)).next();
-        let Some(agent) = agent else {
+    async fn require_undisputed(&self, bank: BankId) -> Result<(), RequestError> {
+        self.check_worker_entries().await?;
+        if !self.shared.core.lock().state.has_disputed_job(bank) {
             return Ok(());
-        };
+        }
         // A follower may not have applied the withdrawal.
         self.require_leadership()?;
         Err(RequestError::Rejected(format!(
-            "the shard lacks an entry that {agent} has seen committed, so it may have lost jobs; its operators must declare a recovery"
+            "the shard lacks an entry that a worker or another agent of {bank} has seen committed, so it may have lost jobs; its operators must declare a recovery"
         )))
     }
 }

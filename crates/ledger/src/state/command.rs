@@ -132,6 +132,13 @@ pub enum Command {
     },
     /// An agent no longer names the entry that it has reported as lost.
     WithdrawLostEntry(AgentId),
+    /// Like `RecordLostEntry` for every bank, from a worker. A worker stores no entry, so only a recovery ends it.
+    RecordWorkerReport {
+        /// The entry's ledger time.
+        time: Timestamp,
+        /// The time of this log's last entry before the rollback.
+        lost_since: Timestamp,
+    },
     /// An agent has seen a committed entry of a former epoch that this log lacks. Loses the outcomes of
     /// its bank's jobs that were live at that entry's time, and that the log has decided or kept since.
     LoseFormerOutcomes {

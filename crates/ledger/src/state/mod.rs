@@ -99,6 +99,8 @@ pub struct LedgerState {
     /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`] without an agent.
     pub(crate) lost_since: Option<Timestamp>,
     pub(crate) loss_reports: BTreeMap<AgentId, LossReport>,
+    /// The `time` of this epoch's [`Command::RecordWorkerReport`] by its `lost_since`.
+    pub(crate) worker_reports: BTreeMap<Timestamp, Timestamp>,
     /// The jobs admitted by this time were live when the epoch began, and it has kept them.
     pub(crate) kept_until: Option<Timestamp>,
     pub(crate) jobs: BTreeMap<JobKey, LiveJob>,
@@ -419,6 +421,10 @@ impl LedgerState {
                 lost_since,
             } => {
                 self.record_lost_entry(bank, agent_index, LossReport { time, lost_since });
+                CommandResult::Done
+            }
+            Command::RecordWorkerReport { time, lost_since } => {
+                self.worker_reports.entry(lost_since).or_insert(time);
                 CommandResult::Done
             }
             Command::WithdrawLostEntry(agent) => {

@@ -145,6 +145,7 @@ impl LedgerState {
             }
         }
         self.loss_reports.clear();
+        self.worker_reports.clear();
         for bank in self.banks.values_mut() {
             bank.lost_entry_time = None;
             bank.sibling_register.assume_lost_fences(recovery_id);

@@ -101,37 +101,48 @@ impl LedgerState {
         Some(self.loss_reports.get(&agent)?.time)
     }
 
-    /// Returns the time of the earliest lost entry that an agent of `bank` reports.
-    pub fn get_lost_entry_time(&self, bank: BankId) -> Option<Timestamp> {
-        let reports = (self.loss_reports.iter()).filter(|(agent, _)| agent.bank == bank);
-        let released_time = self.banks.get(&bank).and_then(|bank| bank.lost_entry_time);
-        (reports.map(|(_, report)| report.time).chain(released_time)).min()
+    /// Iterates over the times of the lost entries that workers and the agents of `bank` report.
+    fn list_reported_times(&self, bank: BankId) -> impl Iterator<Item = Timestamp> {
+        let reports = (self.loss_reports.iter()).filter(move |(agent, _)| agent.bank == bank);
+        (reports.map(|(_, report)| report.time)).chain(self.worker_reports.values().copied())
     }
 
-    /// Iterates over the agents of `bank` whose reported entry can have decided a job that this log decides too.
-    pub fn list_disputing_agents(&self, bank: BankId) -> impl Iterator<Item = AgentId> {
-        let is_disputed = move |time| {
+    /// Returns the time of the earliest lost entry that is reported for `bank`.
+    pub fn get_lost_entry_time(&self, bank: BankId) -> Option<Timestamp> {
+        let released_time = self.banks.get(&bank).and_then(|bank| bank.lost_entry_time);
+        self.list_reported_times(bank).chain(released_time).min()
+    }
+
+    /// Returns whether a reported entry can have decided a job of `bank` that this log decides too.
+    pub fn has_disputed_job(&self, bank: BankId) -> bool {
+        self.list_reported_times(bank).any(|time| {
             self.has_live_job_since(bank, time)
                 || (self.resumed_decisions.iter())
                     .any(|resumed| resumed.decision.bank == bank && resumed.was_live_at(time))
-        };
-        (self.loss_reports.iter())
-            .filter(move |(agent, report)| agent.bank == bank && is_disputed(report.time))
-            .map(|(&agent, _)| agent)
+        })
+    }
+
+    /// Returns the time of the last entry before the rollback that has removed one with `time`.
+    /// `open_gap_start` is the time of the last entry, if the present leader has appended none yet.
+    pub(crate) fn find_loss_start(
+        &self,
+        time: Timestamp,
+        open_gap_start: Option<Timestamp>,
+    ) -> Timestamp {
+        let gap_start = (self.find_term_gap(time).map(|gap| gap.start))
+            .or(open_gap_start)
+            .or(self.term_gaps.last().map(|gap| gap.start));
+        gap_start.map_or(time, |start| start.min(time))
     }
 
     /// Returns the report that `agent` has seen an entry with `time`, which the log lacks.
-    /// `open_gap_start` is the time of the last entry, if the present leader has appended none yet.
     pub fn build_loss_report(
         &self,
         agent: AgentId,
         time: Timestamp,
         open_gap_start: Option<Timestamp>,
     ) -> Command {
-        let gap_start = (self.find_term_gap(time).map(|gap| gap.start))
-            .or(open_gap_start)
-            .or(self.term_gaps.last().map(|gap| gap.start));
-        let lost_since = gap_start.map_or(time, |start| start.min(time));
+        let lost_since = self.find_loss_start(time, open_gap_start);
         Command::RecordLostEntry {
             bank: agent.bank,
             agent_index: Some(agent.index),
@@ -161,18 +172,23 @@ impl LedgerState {
         let mut state = Self {
             lost_since: self.lost_since,
             loss_reports: self.loss_reports.clone(),
+            worker_reports: self.worker_reports.clone(),
             ..Self::default()
         };
         for command in commands {
             if let Command::RecordLostEntry { .. }
             | Command::WithdrawLostEntry(_)
+            | Command::RecordWorkerReport { .. }
             | Command::StartEpoch { .. } = command
             {
                 state.apply_command(command.clone(), &mut Vec::new());
             }
         }
         let times = state.loss_reports.values().map(|report| report.lost_since);
-        times.chain(state.lost_since).min()
+        (times
+            .chain(state.worker_reports.into_keys())
+            .chain(state.lost_since))
+        .min()
     }
 }
 

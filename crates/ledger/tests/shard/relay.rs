@@ -24,6 +24,7 @@ fn build_relay(leader: ReplicaIndex, request: &LedgerRequest) -> LedgerRequest {
 /// No term is newer, so the poll lasts for `wait_ms`.
 fn build_long_poll(wait_ms: u32) -> LedgerRequest {
     LedgerRequest::WatchLeader {
+        seen_entry: None,
         known_term: u64::MAX,
         wait_ms,
     }

@@ -60,6 +60,7 @@ async fn report_keys_forever(
             let poll = LedgerRequest::WatchLeader {
                 known_term: u64::MAX,
                 wait_ms: REPORT_INTERVAL_MS,
+                seen_entry: None,
             };
             tokio::select! {
                 _ = call_replica(poll, CALL_TIMEOUT + Duration::from_millis(REPORT_INTERVAL_MS.into())) => {}
