@@ -83,7 +83,7 @@ pub fn read_copy(
         "{name} is neither a replica's data directory nor a backup"
     );
     bulwark_ledger::check_released_identity(directory, topology)?;
-    let (time, shard_facts) = bulwark_ledger::read_logged_facts(directory)
+    let (time, shard_facts) = bulwark_ledger::read_logged_facts(directory, shard)
         .with_context(|| UnreadableCopy(directory.into()))?;
     for group in shard_facts.group_keys.keys() {
         ensure!(

@@ -51,7 +51,7 @@ pub use error::{NotLeader, ProposeError, StartError};
 pub use identity::Identity;
 pub use ledger_clock::LedgerTime;
 pub use queue::Urgency;
-pub use released_recovery::RecoveryMark;
+pub use released_recovery::{RecoveryMark, compute_released_recovery_id};
 pub use replica::Replica;
 pub use state_machine::{
     AppliedEntry, Certification, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,

@@ -22,6 +22,15 @@ pub struct RecoveryMark {
     pub time_ms: u64,
 }
 
+fn compute_id(shard: u16, ballot: Ballot) -> u64 {
+    (ballot.term >> TIME_SHIFT << u16::BITS | u64::from(shard)).wrapping_mul(ID_MULTIPLIER)
+}
+
+/// Returns the [`RecoveryMark::id`] of the recovery of `shard` that precedes the entry at `next`.
+pub fn compute_released_recovery_id(shard: u16, next: Position, replica_count: u8) -> u64 {
+    compute_id(shard, next.to_log_id(replica_count).leader_id)
+}
+
 /// Returns the recovery between the batches with `previous_ballot` and `ballot`. It includes the loss
 /// of an earlier one in `lineage` that was followed by blank entries only.
 pub(crate) fn find_recovery(
@@ -37,7 +46,7 @@ pub(crate) fn find_recovery(
     let describe_if_new = |ballot: Ballot| {
         let seconds = ballot.term >> TIME_SHIFT;
         (seconds > previous_seconds).then(|| RecoveryMark {
-            id: (seconds << u16::BITS | u64::from(shard)).wrapping_mul(ID_MULTIPLIER),
+            id: compute_id(shard, ballot),
             is_lossy: ballot.term & LOSSY_BIT != 0,
             time_ms: (BASE_TIME_SECONDS + seconds) * 1000,
         })

@@ -3,8 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use bulwark_consensus::{STORAGE_DIRECTORY, decode_frame, lock_intact_storage};
+use bulwark_consensus::{
+    STORAGE_DIRECTORY, compute_released_recovery_id, decode_frame, lock_intact_storage,
+};
 use bulwark_types::{
+    REPLICA_COUNT,
+    ids::ShardId,
     record::{AdoptedRecovery, LoggedFacts},
     time::Timestamp,
     topology::Topology,
@@ -13,7 +17,7 @@ use bulwark_types::{
 use crate::{command::Command, epoch::build_position, state::LedgerState, verification::read_log};
 
 /// Returns the ledger time of the last committed entry in `directory`, and the facts of all its entries.
-pub fn read_logged_facts(directory: &Path) -> Result<(Timestamp, LoggedFacts)> {
+pub fn read_logged_facts(directory: &Path, shard: ShardId) -> Result<(Timestamp, LoggedFacts)> {
     let _lock = lock_intact_storage(directory)?;
     let log = read_log(directory)?;
     let snapshot = log.snapshot.as_deref().map(LedgerState::decode);
@@ -26,6 +30,10 @@ pub fn read_logged_facts(directory: &Path) -> Result<(Timestamp, LoggedFacts)> {
             next_term: next.term,
         })
         .collect();
+    for &[_, next] in &log.released_recoveries {
+        let id = compute_released_recovery_id(shard.0, next, REPLICA_COUNT as u8);
+        facts.unlocated_recovery_ids.remove(&id);
+    }
     Ok((Timestamp(log.committed_time_ms), facts))
 }
 

@@ -48,6 +48,12 @@ pub enum EpochError {
          use a later backup, or give them up with --abandon-shard {0}"
     )]
     MissingImport(ShardId),
+    /// The copy lacks one of [`ClusterRecord::unlocated_recovery_ids`].
+    #[error(
+        "it predates a restore or a forced recovery of a release before 1ae7cd0, which may have lost some of its jobs, \
+         and their keys may have new jobs; use a later copy"
+    )]
+    UnlocatedRecovery,
     /// The record has a later epoch than the disk.
     #[error("epoch {0} has already been declared; restore its copy, or start the replica")]
     AlreadyDeclared(u32),
@@ -258,6 +264,14 @@ impl ShardEpochs<'_> {
         let identity = stored.map_or(self.build_identity(0), |stored| stored.identity);
         let log = read_log(disk).await?;
         let state = decode_snapshot(&log)?;
+        if let Some(ids) = self.record.unlocated_recovery_ids.get(&self.shard)
+            && identity.epoch == 0
+        {
+            let facts = state.clone().replay_logged_facts(decode_commands(&log)?);
+            if !ids.is_subset(&facts.unlocated_recovery_ids) {
+                return Err(EpochError::UnlocatedRecovery);
+            }
+        }
         let complete_before = compute_complete_before(&state, &log)?;
         Ok(ShardCopy {
             cluster_id: self.record.cluster_id,

@@ -67,6 +67,9 @@ pub struct ClusterRecord {
     /// The recoveries of each shard from before its adoption, all of which are in epoch 0.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub adopted_recoveries: BTreeMap<ShardId, Vec<AdoptedRecovery>>,
+    /// The [`LoggedFacts::unlocated_recovery_ids`] of each shard. A copy that lacks one may have been abandoned.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unlocated_recovery_ids: BTreeMap<ShardId, BTreeSet<u64>>,
     /// The present and previous owners of each idempotency key.
     pub slots: SlotTable,
     /// The shards that have left or are leaving.
@@ -185,6 +188,7 @@ impl ClusterRecord {
             members: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             adopted_recoveries: BTreeMap::new(),
+            unlocated_recovery_ids: BTreeMap::new(),
             slots: SlotTable::new(topology.shard_table.clone()),
             retirements: BTreeMap::new(),
             policies: BTreeMap::new(),

@@ -245,6 +245,7 @@ impl LedgerState {
                 }
                 Command::RegisterKey { .. }
                 | Command::SetPolicy { .. }
+                | Command::RecordForcedRecoveries(_)
                 | Command::AddForwardingRule(_)
                 | Command::RestoreForwardingRules { .. }
                 | Command::StoreRuleCopy { .. } => {

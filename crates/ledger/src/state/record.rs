@@ -56,6 +56,7 @@ impl LedgerState {
         let (policies, copies) = (self.policies.iter(), self.rule_copies.iter());
         LoggedFacts {
             recoveries: Vec::new(),
+            unlocated_recovery_ids: self.forced_recovery_ids.clone(),
             group_keys: self.list_group_keys().collect(),
             policy_versions: (policies.map(|(name, policy)| (name.clone(), policy.version)))
                 .collect(),

@@ -2,12 +2,19 @@
 
 use std::{fs, path::Path};
 
-use bulwark_consensus::Role;
+use bulwark_consensus::{FileDisk, Identity, Role, start_epoch};
+use bulwark_ledger::{EpochError, ShardEpochs, command::Command, read_logged_facts};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
 };
-use bulwark_types::{ids::NodeId, testing::end_epoch, time::Timestamp};
+use bulwark_types::{
+    ids::{NodeId, ShardId},
+    testing::{build_first_record, end_epoch, generate_topology},
+    time::Timestamp,
+};
 use futures::future::join_all;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::policies::restart_shard;
 use crate::support::{
@@ -171,4 +178,41 @@ async fn replicas_whose_record_has_ended_their_epoch_serve_nothing() {
         );
         assert!(replica.describe_ended_epoch().is_some());
     }
+}
+
+/// Such a restore reused the lost terms, and only logged a random ID.
+#[tokio::test]
+async fn a_backup_from_before_a_restore_of_an_early_release_is_refused() {
+    let (shard, topology) = (
+        ShardId(0),
+        generate_topology(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).0,
+    );
+    let mut record = (*build_first_record(&topology)).clone();
+    let identity = Identity {
+        cluster_id: record.cluster_id.0,
+        ..Identity::default()
+    };
+    let (directories, mut disks) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Vec::new());
+    for (directory, ids) in directories.iter().zip([vec![], vec![7]]) {
+        bulwark_ledger::initialize(directory.path()).unwrap();
+        let disk = FileDisk::open_unlocked(directory.path()).unwrap();
+        let command = Command::RecordForcedRecoveries(ids).encode();
+        (start_epoch(&disk, REPLICA_INDEXES.end, identity, command, 0).await).unwrap();
+        disks.push(disk);
+    }
+    let path = directories[1].path().to_owned();
+    let read_facts = tokio::task::spawn_blocking(move || read_logged_facts(&path, shard));
+    let (_, facts) = read_facts.await.unwrap().unwrap();
+    record.adopt_facts(&[(shard, facts)].into()).unwrap();
+    let epochs = ShardEpochs {
+        shard,
+        record: &record,
+        topology: &topology,
+    };
+    let result = epochs.describe_copy(&disks[0], Default::default()).await;
+    assert!(
+        matches!(result, Err(EpochError::UnlocatedRecovery)),
+        "{result:?}"
+    );
+    (epochs.describe_copy(&disks[1], Default::default()).await).unwrap();
 }

@@ -3,7 +3,7 @@
 //! Invariant: a shard logs no first record that fails [`ClusterRecord::check_logged_facts`], so an
 //! outdated or foreign copy of its log can stop it, and cannot change an answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub struct LoggedFacts {
     pub has_jobs: bool,
     /// The shard's restores and forced recoveries. Only its log has them, and its state does not.
     pub recoveries: Vec<AdoptedRecovery>,
+    /// The IDs of its other recoveries. Those before 1ae7cd0 have left no sign of the last entry that they kept.
+    pub unlocated_recovery_ids: BTreeSet<u64>,
 }
 
 /// A restore or a forced recovery under 1ae7cd0, which raised the term above all earlier ones.
@@ -92,6 +94,13 @@ impl ClusterRecord {
                 .starts_with(&facts.recoveries)
             {
                 (self.adopted_recoveries).insert(shard, facts.recoveries.clone());
+            }
+            let mut ids = facts.unlocated_recovery_ids.clone();
+            for epoch in 1..=self.get_epoch(shard) {
+                ids.remove(&self.get_recovery_id(shard, epoch));
+            }
+            if !ids.is_empty() {
+                (self.unlocated_recovery_ids.entry(shard).or_default()).extend(ids);
             }
             for (&group, &key) in &facts.group_keys {
                 self.group_keys.entry(group).or_insert(key);
