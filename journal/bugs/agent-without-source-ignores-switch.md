@@ -11,4 +11,4 @@ A bank's only agent claims nothing, as it reports no refused file, so it still c
 
 **Cost.** Such an agent keeps an exchange open with each shard. A bank with several agents that gives up its book must first switch to an empty one.
 
-**Test.** `agent_without_a_source_contributes_only_while_the_newest_book_is_empty`.
+**Test.** `agent_without_a_source_contributes_only_while_the_newest_book_is_empty`. I did not run that with the fix disabled. The tester's reproduction now passes.

@@ -10,4 +10,4 @@
 
 **Cost.** Format version 3 of `data/newest-book.json`. Books from before the upgrade are recognized only by their bytes.
 
-**Test.** `replaced_loans_need_a_confirmation_whatever_the_other_columns_have`.
+**Test.** `replaced_loans_need_a_confirmation_whatever_the_other_columns_have`. I saw the new test fail with the fix disabled.

@@ -12,4 +12,4 @@ Keying each ID's hash would have needed a confirmation of every bank's first boo
 **Cost.** Format version 3. `book check --config` reads the root secret once the agent has run. A book that changes together with a replaced root secret needs a confirmation.
 The digests of whole books stay unkeyed: they test only a guess of every row with its amounts.
 
-**Test.** `stored_sketches_depend_on_the_root_secret`. `baseline_and_history_of_1ae7cd0_still_apply` covers the comparison after the conversion.
+**Test.** `stored_sketches_depend_on_the_root_secret`. `baseline_and_history_of_1ae7cd0_still_apply` covers the comparison after the conversion. I saw the new test fail with the fix disabled.

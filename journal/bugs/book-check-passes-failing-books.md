@@ -10,4 +10,4 @@
 
 **Cost.** The command reads the file once more. `data/book-status` has format version 2.
 
-**Tests.** `borrowers_whose_checks_fail_for_a_rounded_id_are_counted` and `book_check_refuses_an_older_book_while_the_agent_has_none`.
+**Tests.** `borrowers_whose_checks_fail_for_a_rounded_id_are_counted` and `book_check_refuses_an_older_book_while_the_agent_has_none`. I did not run that with the fix disabled. The tester's reproduction now passes.

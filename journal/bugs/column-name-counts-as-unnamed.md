@@ -10,4 +10,4 @@
 
 **Cost.** A bank that declared such a column with U+FFFD, or without its other characters, must copy the name from the error.
 
-**Test.** `declaration_covers_no_column_with_another_name`.
+**Test.** `declaration_covers_no_column_with_another_name`. I saw the new test fail with the fix disabled.

@@ -13,4 +13,4 @@ Column names are quoted only if none of them can be a value. A database has no r
 
 **Cost.** Errors about a file no longer have the `loan_id`. Those about a database lack it if loan numbers fit an ID scheme. Three tests that asserted the quotation now assert the row.
 
-**Tests.** `damaged_book_puts_no_id_and_no_amount_in_any_message_or_file` (600 seeded books) and `loan_id_that_can_be_the_text_of_other_cells_is_not_quoted`.
+**Tests.** `damaged_book_puts_no_id_and_no_amount_in_any_message_or_file` (600 seeded books) and `loan_id_that_can_be_the_text_of_other_cells_is_not_quoted`. I saw both fail with the fix disabled.

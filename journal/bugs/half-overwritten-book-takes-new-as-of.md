@@ -10,4 +10,4 @@
 
 **Cost.** An export in place with unchanged rows and a leading `as_of` needs the `touch` that the manual already asks for.
 
-**Test.** `former_rows_under_the_as_of_of_an_unfinished_overwrite_are_not_used`.
+**Test.** `former_rows_under_the_as_of_of_an_unfinished_overwrite_are_not_used`. I saw the new test fail with the fix disabled.

@@ -15,4 +15,4 @@
 
 **Cost.** A correct book with such an ID is refused until its bank sets `has_exact_ids`. What remains: a row like `100001000000` fails the million IDs around it without that setting. `book check` now fails if the book has any of them.
 
-**Test.** `id_that_can_be_scientific_notation_is_unreadable_and_fails_no_other_borrower`. It replaces one case of `id_that_a_numeric_type_has_changed_hides_no_debt`.
+**Test.** `id_that_can_be_scientific_notation_is_unreadable_and_fails_no_other_borrower`. It replaces one case of `id_that_a_numeric_type_has_changed_hides_no_debt`. I saw the new test fail with the fix disabled.

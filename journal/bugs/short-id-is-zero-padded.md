@@ -15,4 +15,4 @@
 
 **Cost.** A book that has lost leading zeros was read, and is now refused until its export pads them or the consortium declares `#{m,n}`. Seven tests that relied on the padding now use padded cells or such a template.
 
-**Test.** `short_form_of_an_id_is_not_padded_into_another_id`. I did not run it on the former code, whose tests asserted the opposite for `1002`.
+**Test.** `short_form_of_an_id_is_not_padded_into_another_id`. I saw it fail with the padding restored.

@@ -13,4 +13,4 @@ That also covers snapshots, whose `as_of` can be the former primary's clock. An 
 
 **Cost.** At least 24 more bytes in a bank's record, in format 6. A sibling that sees a promotion first bars the other until that has seen it too. If the only agent that saw a promoted server is lost, giving that server up needs the agent's replacement.
 
-**Tests.** `agent_that_has_missed_a_failover_is_refused_until_it_has_the_timeline_or_that_is_given_up` and `vote_of_an_agent_that_has_missed_a_failover_never_counts`.
+**Tests.** `agent_that_has_missed_a_failover_is_refused_until_it_has_the_timeline_or_that_is_given_up` and `vote_of_an_agent_that_has_missed_a_failover_never_counts`. I did not run that with the fix disabled. The tester's reproduction now passes.

@@ -12,4 +12,4 @@
 
 **Cost.** One to three more reads of the index for an ordinary query. After a change, `b-102` inherits the level of `b-12`. What remains: a fence names a bucket, so a fenced sibling with another key can still spend its fixed share until the two exchange their journals.
 
-**Test.** `borrower_has_one_budget_through_every_change_of_templates`. I did not run it on the former code.
+**Test.** `borrower_has_one_budget_through_every_change_of_templates`. I saw it fail with the former key.

@@ -12,4 +12,4 @@
 
 **Cost.** Four bytes in each encrypted borrower, and one more parse at the submitter. During a rollout, a repaired ID whose key changes gets 424.
 
-**Tests.** `two_revisions_agree_on_a_request_only_if_they_read_the_same_borrower` and `id_that_another_revision_can_read_as_another_borrower_is_refused`. I did not run them on the former code.
+**Tests.** `two_revisions_agree_on_a_request_only_if_they_read_the_same_borrower` and `id_that_another_revision_can_read_as_another_borrower_is_refused`. I saw both fail with the comparison disabled.

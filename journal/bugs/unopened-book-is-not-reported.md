@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that of any refused file: the bank is missing until an agent has a valid book. A deleted file still replaces nothing.
 
-**Test.** `successor_that_cannot_be_opened_marks_the_last_book_as_replaced_also_after_a_restart`.
+**Test.** `successor_that_cannot_be_opened_marks_the_last_book_as_replaced_also_after_a_restart`. I saw the new test fail with the fix disabled.

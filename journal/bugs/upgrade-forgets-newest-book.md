@@ -10,4 +10,4 @@
 
 **Cost.** In an adopted cluster, a bank with several agents is missing until each has once had a valid book, or one loads a book from a minute after the first report. That also holds for a bank that joins later.
 
-**Test.** `adopted_shard_admits_no_book_until_every_agent_has_reported_its_own`.
+**Test.** `adopted_shard_admits_no_book_until_every_agent_has_reported_its_own`. I did not run that with the fix disabled. The tester's reproduction now passes.
