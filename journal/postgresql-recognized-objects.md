@@ -28,6 +28,17 @@ Catalog rows count by `xmin` and not by content, so a change that is undone betw
 | The result of an `IMMUTABLE` call, in a pooled backend's plan | A function that is declared so, but reads a table or the date, is refused. `DISCARD PLANS` in each read would have left an index on it wrong. |
 | The role's defaults at its start | `pg_db_role_setting` is in the fingerprint. |
 
+## Faults that the control record shares
+
+This is KW5. Its cases of [a unit in one branch](bugs/postgresql-unit-of-one-branch.md), [a divided joint loan](bugs/postgresql-divided-joint-loan.md) and [an earlier export](bugs/postgresql-followed-book-earlier-export.md) are fixed, since the database has evidence of them.
+A half-loaded, stale or omitted table has none: `hidden_debt::faults_that_the_totals_share_equal_right_books` shows equal databases. These options were rejected by reasoning, and not built.
+
+| Option | Result |
+|---|---|
+| Require independent totals and a stored `as_of` | It closes the hole, but refuses the manual's own example, and a booking database has no such totals. |
+| Confirm a fall of 10%, as for a file | It misses the last tenth of a load, and stops the consortium at each sale of a portfolio. |
+| Refuse a table without a recent write | A bank that books nothing at a weekend is then missing. |
+
 ## Leads
 
 | Lead | Result |

@@ -182,8 +182,9 @@ impl<'a> ChangeLog<'a> {
         let (schema, (table, keys)) = (self.schema, &self.tables[index]);
         let [mut functions, mut keyed_changes] = [const { String::new() }; 2];
         for (number, key) in (1..).zip(keys) {
-            let changes =
-                format!("FROM changes WHERE (table_index, key_number) = ({index}, {number})");
+            let changes = format!(
+                "FROM changes WHERE table_index = {index} AND key_number IN ({number}, -1 - {number})"
+            );
             let Some(query) = key.format_loan_query() else {
                 let branch_index = (self.layout.branches.iter()).position(|branch| {
                     branch.table_oid == table.oid && key.get_loan_id() == Some(&branch.expression)
@@ -239,6 +240,25 @@ impl<'a> ChangeLog<'a> {
         (functions, keyed_changes)
     }
 
+    /// Returns the SQL condition that the table of the log's entry `written` has no row with its `loan_id`.
+    fn format_missing_row_condition(&self) -> String {
+        let mut cases = String::new();
+        for (index, (table, keys)) in self.tables.iter().enumerate() {
+            for (number, expression) in (1..)
+                .zip(keys)
+                .filter_map(|(number, key)| Some((number, key.get_loan_id()?)))
+            {
+                // With `OFFSET`, the server does not hash the whole table.
+                cases += &format!(
+                    " WHEN (written.table_index, written.key_number) = ({index}, {number}) THEN NOT EXISTS (SELECT FROM {} AS stored WHERE {expression} = written.key::{} OFFSET 0)",
+                    table.quote_name(),
+                    self.layout.columns.loan_id_type
+                );
+            }
+        }
+        format!("CASE WHEN false THEN false{cases} END")
+    }
+
     /// Returns the script that installs the change log, and lets `role` read it.
     pub fn format_script(&self, role: &str) -> String {
         let layout = self.layout;
@@ -285,6 +305,11 @@ impl<'a> ChangeLog<'a> {
                 ("table_names", &Vec::from_iter(table_names).join(", ")),
                 ("table_functions", &table_functions),
                 ("keyed_changes", &keyed_changes),
+                ("is_row_missing", &self.format_missing_row_condition()),
+                (
+                    "is_row_missing_literal",
+                    &escape_literal(&self.format_missing_row_condition()),
+                ),
                 ("has_null_loan_id", &format_null_id_condition(layout)),
                 (
                     "query_for_each_loan",

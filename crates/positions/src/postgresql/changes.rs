@@ -50,6 +50,8 @@ pub struct Cursor {
     /// Set if every read compares the totals.
     pub control_query: Option<ControlQuery>,
     pub strategy: ReadStrategy,
+    /// Each read looks up the written `loan_id`s in their tables.
+    pub checks_indexes: bool,
     pub unusable_amounts: UnusableAmounts,
     pub branch_samples: BranchSamples,
     /// Set if `as_of` is stored.
@@ -121,11 +123,12 @@ impl Cursor {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
-             SELECT * FROM {}.read_changes({}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+             SELECT * FROM {}.read_changes({}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
             self.strategy as u8,
+            self.checks_indexes,
             ", NULL".repeat(self.cell_count),
             (self.control_query.as_ref())
                 .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
@@ -149,6 +152,12 @@ impl Cursor {
                     let (index, loan_id) = (row.get(1).and_then(|text| text.split_once(' ')))
                         .context("the server returned an invalid branch")?;
                     branch_loans.push((index.parse()?, loan_id.into()));
+                }
+                Some("damaged") => {
+                    tracing::error!(
+                        "an index lacks a changed loan; find it with amcheck, and run REINDEX"
+                    );
+                    bail!("an index lacks a changed loan")
                 }
                 Some("control") => control_rows.push(row),
                 Some("subtotal") => subtotal = Some(row),

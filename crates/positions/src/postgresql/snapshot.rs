@@ -164,11 +164,14 @@ async fn read_snapshot(
         if strategy == ReadStrategy::AllLoans {
             notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and both sides of each join, and run the SQL of `bulwark book print-sql` again".into());
         }
+        let query = format!("SELECT {}.has_loan_id_indexes()", config.change_log_schema);
+        let checks_indexes = connection.query_row(&query).await?.get(0) == Some("t");
         installation = Some((
             fingerprint_query,
             fingerprint,
             change_log.list_reload_causes(),
             strategy,
+            checks_indexes,
         ));
     }
     if !layout.has_independent_control {
@@ -229,7 +232,7 @@ async fn read_snapshot(
             },
             expiry,
         ),
-        Some((fingerprint_query, fingerprint, reload_causes, strategy)) => {
+        Some((fingerprint_query, fingerprint, reload_causes, strategy, checks_indexes)) => {
             check_order(control.as_of, newest_as_of)?;
             let compares_totals = layout.has_independent_control
                 && layout.control_query.subtotal_cells.is_none()
@@ -243,6 +246,7 @@ async fn read_snapshot(
                 reload_causes,
                 control_query: compares_totals.then_some(layout.control_query),
                 strategy,
+                checks_indexes,
                 unusable_amounts,
                 branch_samples,
                 expiry: control.has_stored_as_of().then_some(expiry),

@@ -255,30 +255,65 @@ fn periodic_snapshots_refuse_no_bookings_and_prune_the_log() {
     server.wait_until_true("SELECT next_horizon > '0' FROM bulwark.change_log_state");
 }
 
-/// The limit in docs/banks/postgresql.md: the server answers for a row that its index lacks as for a deleted row.
+/// Runs `statement` so that `index` gets no entry for its rows.
+fn write_past_index(server: &Server, index: &str, statement: &str) {
+    let format_update = |is_ready| {
+        format!(
+            "UPDATE pg_index SET indisready = {is_ready} WHERE indexrelid = '{index}'::regclass"
+        )
+    };
+    server.run_sql(&format!(
+        "{}; {statement}; {}",
+        format_update(false),
+        format_update(true)
+    ));
+}
+
+#[test]
+fn loan_that_a_damaged_index_lacks_counts_at_once() {
+    let server = start_logging_server();
+    for (loan_id, index) in [("id", "loans_pkey"), ("'L' || id", "by_code")] {
+        server.reset_book();
+        let rows = format!("(SELECT {loan_id} AS id, borrower, balance, payment FROM loans) l");
+        server.run_sql(&format!(
+            "CREATE INDEX by_code ON loans (('L' || id)); {}",
+            define_views(&rows)
+        ));
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(APPLICANT, 0);
+        let snapshot_count = count_snapshots(&server);
+        server.run_sql(&format!(
+            "{NEW_LOAN}; DELETE FROM loans WHERE id = 4; UPDATE loans SET id = 9 WHERE id = 3"
+        ));
+        source.assert_balance(CUSTOMER, 500);
+        assert_eq!(count_snapshots(&server), snapshot_count);
+        write_past_index(&server, index, NEW_LOAN);
+        source.assert_balance(APPLICANT, NEW_DEBT);
+        server.run_sql(&format!(
+            "UPDATE loans SET balance = 1 WHERE borrower = '{APPLICANT}'"
+        ));
+        source.assert_balance(APPLICANT, 1);
+    }
+}
+
+/// The limit in docs/banks/postgresql.md: only a scan could find the rows that a partial index rightly lacks.
 #[test]
 fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
     let server = Server::start();
-    let set_index_ready = |is_ready: bool| {
-        server.run_sql(&format!(
-            "UPDATE pg_index SET indisready = {is_ready} WHERE indexrelid = 'loans_pkey'::regclass"
-        ))
-    };
-    let [damaged, deleted] = [true, false].map(|is_damaged| {
-        server.reset_book();
-        let source = server.install_and_follow("snapshot_interval_seconds = 1");
-        source.assert_balance(APPLICANT, 0);
-        let cursor = server.run_sql("SELECT pg_current_snapshot()");
-        set_index_ready(!is_damaged);
-        server.run_sql(&format!(
-            "{NEW_LOAN}; DELETE FROM loans WHERE id = 4 AND NOT {is_damaged}"
-        ));
-        set_index_ready(true);
-        source.wait_for_balance(APPLICANT, if is_damaged { NEW_DEBT } else { 0 });
-        server.run_sql(&format!("SELECT * FROM bulwark.read_changes('{cursor}')"))
-    });
-    assert_contains(&damaged, "loan|4|");
-    assert_eq!(damaged, deleted);
+    server.run_sql(&format!(
+        "ALTER TABLE loans DROP CONSTRAINT loans_pkey; CREATE INDEX open_loans ON loans (id) WHERE balance > 0; {}",
+        define_views("loans WHERE balance > 0")
+    ));
+    let source = server.install_and_follow("snapshot_interval_seconds = 1");
+    source.assert_balance(APPLICANT, 0);
+    assert_eq!(server.run_sql("SELECT bulwark.has_loan_id_indexes()"), "f");
+    let cursor = server.run_sql("SELECT pg_current_snapshot()");
+    write_past_index(&server, "open_loans", NEW_LOAN);
+    let query = format!(
+        "SELECT subject, cell_0 FROM bulwark.read_changes('{cursor}', 0, false) WHERE kind = 'loan'"
+    );
+    assert_eq!(server.run_sql(&query), "4|");
+    source.wait_for_balance(APPLICANT, NEW_DEBT);
 }
 
 #[test]

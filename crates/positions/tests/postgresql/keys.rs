@@ -120,7 +120,7 @@ fn compare_with_server(queries: &[&str], is_keyed: bool) {
                 inlined_count += 1;
             }
             assert_eq!(
-                server.run_sql("SELECT * FROM bulwark.loan_changes WHERE key_number <= 0"),
+                server.run_sql("SELECT * FROM bulwark.loan_changes WHERE key_number IN (0, -1)"),
                 "",
                 "{query}"
             );

@@ -25,7 +25,8 @@ BEGIN
     END LOOP;
 END $bulwark$;
 
--- A key names a changed row. With key_number 0 any loan may have changed, and with -1 a row without a loan_id has.
+-- A key names a changed row: by the table's key n, with key_number n if the row has it now, and else with -1 - n.
+-- With key_number 0 any loan may have changed, and with -1 a row without a loan_id has.
 -- Agents take a snapshot after this script. By the primary key, a logical replica finds each pruned row without a scan.
 DROP TABLE IF EXISTS {schema}.loan_changes;
 CREATE TABLE {schema}.loan_changes (transaction_id xid8, table_index int, key_number int, key text COLLATE "C",
@@ -73,7 +74,36 @@ BEGIN
         AND (pruned_before > pg_snapshot_xmax($1) OR EXISTS (
             SELECT FROM pg_snapshot_xip($1) AS id WHERE id < pruned_before AND pg_visible_in_snapshot(id, pg_current_snapshot())))
     UNION ALL
-    SELECT CASE key_number WHEN 0 THEN table_index ELSE -2 END, NULL FROM changes WHERE key_number <= 0{keyed_changes};
+    SELECT CASE key_number WHEN 0 THEN table_index ELSE -2 END, NULL FROM changes WHERE key_number IN (0, -1){keyed_changes};
+END $bulwark$;
+
+-- The index of a table that lacks a loan_id which a transaction outside the snapshot $1 has written, and none has removed.
+-- Only a damaged index causes that, through which the loan would look deleted.
+CREATE OR REPLACE FUNCTION {schema}.find_damaged_table(pg_snapshot) RETURNS int
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+#variable_conflict use_column
+BEGIN
+    RETURN (SELECT min(table_index) FROM (
+        SELECT table_index, greatest(key_number, -1 - key_number) AS key_number, key COLLATE "default" FROM (
+            SELECT * FROM {schema}.loan_changes
+            WHERE transaction_id >= pg_snapshot_xmax($1) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
+            UNION ALL
+            SELECT * FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))) AS changes
+        GROUP BY 1, 2, 3 HAVING min(key_number) > 0 OFFSET 0) AS written
+    WHERE {is_row_missing});
+END $bulwark$;
+
+-- Whether indexes serve the lookups of that function. A partial index of the view's rows does not.
+CREATE OR REPLACE FUNCTION {schema}.has_loan_id_indexes() RETURNS bool
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $bulwark$
+DECLARE
+    explanation json;
+BEGIN
+    EXECUTE 'EXPLAIN (FORMAT JSON) SELECT FROM json_to_recordset((SELECT NULL::json)) AS written (table_index int, key_number int, key text) WHERE '
+        || {is_row_missing_literal} INTO explanation;
+    RETURN NOT explanation::jsonb @? 'strict $.** ? (exists(@."Relation Name") && !exists(@."Index Cond") && !exists(@."Recheck Cond"))';
+EXCEPTION WHEN OTHERS THEN
+    RETURN false;
 END $bulwark$;
 
 -- The query of read_changes through the views' own text, in which each joined table has only the rows of one loan.
@@ -97,8 +127,8 @@ EXCEPTION WHEN OTHERS THEN
 END $bulwark$;
 
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
--- $2 selects one of three queries with the same result.
-CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0) RETURNS TABLE (kind text, subject text, {cell_declarations})
+-- $2 selects one of three queries with the same result. With $3, a damaged index needs a snapshot too.
+CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT true) RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
     loan_ids text[];
@@ -117,6 +147,11 @@ BEGIN
         subject := reloaded_table;
         RETURN NEXT;
     ELSIF loan_ids IS NOT NULL THEN
+        IF $3 THEN
+            kind := 'damaged';
+            subject := {schema}.find_damaged_table($1);
+            IF subject IS NOT NULL THEN RETURN NEXT; END IF;
+        END IF;
         CASE $2
             WHEN 0 THEN RETURN QUERY {query_for_each_loan};
             WHEN 1 THEN RETURN QUERY {query_for_all_loans};
@@ -193,10 +228,10 @@ $bulwark$;
 INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
 REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.sample_branch, {schema}.prune_changes FROM PUBLIC;
+    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.sample_branch, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
+    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;

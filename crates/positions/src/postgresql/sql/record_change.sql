@@ -41,8 +41,11 @@ BEGIN
         INSERT INTO {schema}.loan_changes VALUES (pg_current_xact_id(), {table_index}, 0, gen_random_uuid());
     ELSE
         INSERT INTO {schema}.loan_changes
-        SELECT pg_current_xact_id(), {table_index}, CASE WHEN key IS NULL THEN -1 ELSE number END, coalesce(key, '')
-        FROM (SELECT * FROM unnest(old_keys) WITH ORDINALITY UNION ALL SELECT * FROM unnest(new_keys) WITH ORDINALITY) AS keys (key, number)
+        SELECT pg_current_xact_id(), {table_index}, CASE WHEN key IS NULL THEN -1 ELSE key_number END, coalesce(key, '')
+        FROM unnest(old_keys, new_keys) WITH ORDINALITY AS pairs (old_key, new_key, number), LATERAL (VALUES
+            (old_key, -1 - number, TG_OP = 'DELETE' OR (TG_OP = 'UPDATE' AND old_key IS DISTINCT FROM new_key)),
+            (new_key, number, TG_OP <> 'DELETE')) AS keys (key, key_number, is_logged)
+        WHERE is_logged
         ON CONFLICT DO NOTHING;
     END IF;
     PERFORM set_config('{schema}.change_count', (CASE WHEN needs_snapshot THEN -1 ELSE change_count + 1 END)::text, true);
