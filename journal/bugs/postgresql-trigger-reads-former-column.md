@@ -10,4 +10,4 @@ SOURCE2, found by an independent model tester.
 
 **Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, `migrations::new_type_of_a_key_costs_an_open_session_no_further_snapshots`.
 
-**Cost.** The change log has format 3, and must be installed again. Any DDL on a used column, such as `SET NOT NULL`, causes one reload.
+**Cost.** The change log has format 3, and must be installed again. Any DDL on a used column, such as `SET NOT NULL`, causes one reload. With all changes of that format, an update of 41,000 rows took 62 to 66 µs a row instead of 38 to 58, in three alternating runs on one busy core.
