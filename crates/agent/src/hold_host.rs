@@ -17,13 +17,14 @@ use bulwark_types::{
     hold_table::{HoldPage, HoldSync},
     ids::{AgentId, JobId, NodeId, ShardId},
     keys::RootSecret,
+    record::MemberRole,
     time::Timestamp,
     wire,
 };
 use bytes::Bytes;
 use rand::CryptoRng;
 
-use crate::{agent::Agent, ledger::LedgerError};
+use crate::{agent::Agent, ledger::LedgerError, shard::Shard};
 
 /// Why a bank that no check asks can neither place nor fund a hold.
 pub const INQUIRY_ONLY_CAUSE: &str = "needs a bank that contributes, and this one is inquiry-only";
@@ -86,6 +87,34 @@ impl Host for Agent {
     fn has_lost_secret_of(&self, time: Timestamp) -> bool {
         (self.get_topology().banks.get(&self.bank))
             .is_some_and(|entry| entry.may_have_lost_secret(time))
+    }
+
+    fn was_lender_before_recovery(&self, id: ShardId) -> bool {
+        let (record, shard) = (self.get_record(), self.shards.get(id).ok());
+        let get_seen_epoch = |shard: &Shard| {
+            Some(
+                shard
+                    .ledger
+                    .client
+                    .watch_seen_entries()
+                    .borrow()
+                    .last()?
+                    .position
+                    .epoch,
+            )
+        };
+        let epoch = shard
+            .and_then(get_seen_epoch)
+            .unwrap_or(0)
+            .max(record.get_epoch(id));
+        // The record can still lack the recovery. Those of epoch 0 precede the first release with holds.
+        let revision =
+            (record.find_recovery(id, epoch)).map_or(u64::MAX, |recovery| recovery.revision);
+        epoch > 0
+            && record.members.get(&self.bank).is_some_and(|member| {
+                member.lender_until > 0
+                    || (member.role == MemberRole::Lender && member.lender_from < revision)
+            })
     }
 
     fn get_agent_count(&self) -> u8 {

@@ -42,6 +42,9 @@ pub trait Host {
     /// Returns whether the authority has declared the loss of a secret that was in use at ledger time `time`.
     fn has_lost_secret_of(&self, time: Timestamp) -> bool;
 
+    /// Returns whether the bank can have placed a hold before the last recovery of `shard`.
+    fn was_lender_before_recovery(&self, shard: ShardId) -> bool;
+
     /// Returns how many agents the bank has.
     fn get_agent_count(&self) -> u8;
 

@@ -46,7 +46,7 @@ impl State {
         &self,
         history: IncompleteHistory,
         epochs: &BTreeMap<u8, u64>,
-        agent_count: u8,
+        host: &impl Host,
     ) -> Result<(), HoldError> {
         let register = self.membership.get_register();
         // A shard that has kept the fences has shown that this agent is not fenced.
@@ -55,8 +55,11 @@ impl State {
         if is_complete || self.abandoned_histories.contains(&history) {
             return Ok(());
         }
+        // A recovered register can lack an agent's first join, so only the cluster record can rule out a hold.
+        let may_have_holds = host.was_lender_before_recovery(history.table.0);
         let has_ever_joined = |&index: &u8| register.agents[usize::from(index)].epoch > 0;
-        let indexes = || (0..agent_count).filter(has_ever_joined);
+        let indexes =
+            || (0..host.get_agent_count()).filter(|index| may_have_holds || has_ever_joined(index));
         if let Some(index) = indexes().find(|index| !epochs.contains_key(index)) {
             return Err(HoldError::SilentSibling(history.origin.0, index));
         }
@@ -180,7 +183,7 @@ impl HoldKeeper {
             let error = self.update_state(|state| {
                 epochs.insert(self.agent_index, state.get_joined_epoch());
                 let is_due = state.is_restoration_due(history);
-                let error = state.check_restoration(history, &epochs, agent_count).err();
+                let error = state.check_restoration(history, &epochs, host).err();
                 state.restoration_error = error.filter(|_| is_due);
                 if is_due && error.is_none() {
                     state.fill_outbox(history.table);

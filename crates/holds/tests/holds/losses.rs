@@ -347,3 +347,37 @@ fn bank_that_may_have_lost_holds_contributes_only_once_it_has_accepted_that() {
         })
     }
 }
+
+#[test]
+fn backup_from_before_an_agents_first_join_hides_none_of_its_holds() {
+    run_world(0, 1, 1, async |world| {
+        let backup = world.shards.borrow()[0].clone();
+        world.crash_agent(0);
+        world.agents.borrow_mut().push(TestAgent::default());
+        world.restart_agent(1);
+        world
+            .get_process(1)
+            .run_check(build_request("h-1", 700), Approved)
+            .await;
+        world.crash_agent(1);
+        world.recover_shard(0, &backup);
+        world.restart_agent(0);
+        assert!(!is_voting(world, 0, 700).await);
+        world.restart_agent(1);
+        assert!(is_voting(world, 0, 700).await);
+    })
+}
+
+#[test]
+fn bank_without_a_file_trusts_a_recovered_shard_only_if_it_is_newer_than_the_recovery() {
+    for is_bank_new in [false, true] {
+        run_world(0, 1, 1, async |world| {
+            world.is_bank_new.set(is_bank_new);
+            world.recover_shard(0, &TestShard::default());
+            world.replace_file(0, Vec::new());
+            assert_eq!(is_voting(world, 0, 0).await, is_bank_new);
+            world.get_process(0).keeper.accept_loss().await.unwrap();
+            assert!(is_voting(world, 0, 0).await);
+        })
+    }
+}

@@ -62,6 +62,8 @@ pub struct World {
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
+    /// Whether the bank has become a lender after all recoveries.
+    pub is_bank_new: Cell<bool>,
     pub schemes: RefCell<IdSchemes>,
     pub shards: RefCell<Vec<TestShard>>,
     pub agents: RefCell<Vec<TestAgent>>,
@@ -99,6 +101,7 @@ pub fn run_world<T>(
             rng: rng.into(),
             has_lost_secret: false.into(),
             clock_steps: RefCell::default(),
+            is_bank_new: false.into(),
             schemes: Default::default(),
             shards: vec![TestShard::default(); shard_count.into()].into(),
             agents: Vec::from_iter((0..agent_count).map(|_| TestAgent::default())).into(),
@@ -463,6 +466,11 @@ impl Host for Process {
 
     fn has_lost_secret_of(&self, _: Timestamp) -> bool {
         self.world.has_lost_secret.get()
+    }
+
+    fn was_lender_before_recovery(&self, shard: ShardId) -> bool {
+        self.world.shards.borrow()[usize::from(shard.0)].recovery_id != 0
+            && !self.world.is_bank_new.get()
     }
 
     fn get_agent_count(&self) -> u8 {

@@ -592,6 +592,14 @@ async fn run_life_cycles(world: &Rc<World>, has_recoveries: bool) -> Result<usiz
     world.blocked_calls.borrow_mut().clear();
     sleep_ms(15_000).await;
     let agent_count = world.agents.borrow().len() as u8;
+    for index in 0..agent_count {
+        world.agents.borrow_mut()[usize::from(index)].sync_delay_ms = 300;
+        world.spawn_task(
+            index,
+            run.clone().run_check(world.get_process(index), STEP_COUNT),
+        );
+    }
+    sleep_ms(10_000).await;
     let mut has_vote = false;
     for index in 0..agent_count {
         has_vote |= run.cast_vote(&world.get_process(index), 0).await;
