@@ -23,7 +23,8 @@ use tokio::{sync::watch, time::Instant};
 use self::charging::Decision;
 use crate::{
     contribution_metrics::ContributionMetrics, delay::DelayMeter, former_format::FormerFormat,
-    host::Host, input_store::InputStore, refusal::Refusal, timing::MAX_TIME_TO_DEADLINE_MS,
+    host::Host, input_store::InputStore, refusal::Refusal, refused_budgets::RefusedBudgets,
+    timing::MAX_TIME_TO_DEADLINE_MS,
 };
 
 /// What the tasks that share the budget with the bank's other agents wait for.
@@ -78,6 +79,7 @@ pub struct Contributor {
     cipher: KeyCache<BorrowerCipher>,
     sealer: KeyCache<Sealer>,
     inputs: Mutex<InputStore>,
+    refused_budgets: RefusedBudgets,
 }
 
 impl Contributor {
@@ -94,6 +96,7 @@ impl Contributor {
             cipher: KeyCache::default(),
             sealer: KeyCache::default(),
             inputs: Mutex::default(),
+            refused_budgets: RefusedBudgets::default(),
         }
     }
 

@@ -13,6 +13,7 @@ mod former_format;
 mod host;
 mod input_store;
 mod refusal;
+mod refused_budgets;
 pub mod timing;
 
 pub use borrower_hasher::BorrowerHasher;

@@ -132,6 +132,8 @@ pub enum BudgetRecord {
     Bucket(BucketKey, Bucket),
     /// Replaces a peak.
     Peak(BucketKey, Peak),
+    /// The level after a charge that has added to earlier ones. Only a replay that lacks those needs it.
+    Level(BucketKey, Level),
 }
 
 impl BudgetRecord {
@@ -147,7 +149,7 @@ impl BudgetRecord {
     /// Returns whether any of the record's queries can count at `time`.
     pub fn is_live(&self, time: Timestamp, limits: Limits) -> bool {
         match self {
-            Self::Charge { .. } => true,
+            Self::Charge { .. } | Self::Level(..) => true,
             Self::Bucket(_, bucket) => bucket.is_live(time, limits),
             Self::Peak(_, peak) => {
                 (peak.level.drain_until(time, limits.get_capacity())).query_count > 0.0
@@ -161,6 +163,7 @@ impl BudgetRecord {
             Self::Charge { charge, .. } => charge.floor.shift_time(offset_ms),
             Self::Bucket(_, bucket) => bucket.shift_time(offset_ms),
             Self::Peak(_, peak) => peak.shift_time(offset_ms),
+            Self::Level(_, level) => level.shift_time(offset_ms),
         }
     }
 }
@@ -209,12 +212,10 @@ impl<T: Table> Budgets<'_, T> {
         if !bucket.merge_charge(&charge, self.limits) {
             return;
         }
+        let level = self.get_level(&bucket);
+        let has_earlier_charges = level.query_count > charge.cost.count_units();
         peak.change_format(keys.format_hash);
-        peak.record_level(
-            &keys.key,
-            self.get_level(&bucket),
-            self.limits.get_capacity(),
-        );
+        peak.record_level(&keys.key, level, self.limits.get_capacity());
         self.table.write_entry(&keys.key, &bucket);
         self.table.write_entry(&keys.reduced_key, &peak);
         self.records.push(BudgetRecord::Charge {
@@ -223,6 +224,9 @@ impl<T: Table> Budgets<'_, T> {
             format_hash: keys.format_hash,
             charge,
         });
+        if has_earlier_charges {
+            self.records.push(BudgetRecord::Level(keys.key, level));
+        }
     }
 
     /// Applies a record of the log or of an import.
@@ -250,6 +254,19 @@ impl<T: Table> Budgets<'_, T> {
                 self.table.write_entry(&key, &peak);
                 self.records.push(record);
             }
+            BudgetRecord::Level(..) => {}
+        }
+        Ok(())
+    }
+
+    /// Applies a record that follows a gap in the log.
+    pub fn apply_record_after_gap(&mut self, record: BudgetRecord) -> Result<()> {
+        let BudgetRecord::Level(key, level) = record else {
+            return self.apply_record(record);
+        };
+        let mut bucket: Bucket = self.read_or_default(&key)?;
+        if bucket.restore_level(level, self.limits) {
+            self.table.write_entry(&key, &bucket);
         }
         Ok(())
     }

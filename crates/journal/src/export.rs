@@ -1,7 +1,9 @@
 //! Converts the log to JSON Lines. It takes no lock, and never omits a record without reporting it.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Write},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -103,54 +105,76 @@ fn copy_audit_files(
     Ok(paths.len())
 }
 
+/// Describes the segments of `numbers` that are not among `archived_numbers`.
+fn describe_unarchived_segments(
+    numbers: Range<u64>,
+    archived_numbers: &BTreeSet<u64>,
+) -> Vec<String> {
+    let present = archived_numbers.range(numbers.clone()).copied();
+    let starts = std::iter::once(numbers.start).chain(present.clone().map(|number| number + 1));
+    (starts.zip(present.chain([numbers.end])))
+        .filter(|(start, end)| start < end)
+        .map(|(start, end)| describe_missing_segments(start..end))
+        .collect()
+}
+
 /// Writes the audit lines of `paths` to `output`. Each path is a segment, or an agent's data directory
 /// with the audit files of earlier releases. Returns a description of each gap.
+///
+/// A directory and the segments before it in `paths` are one log. It must have every number from the lowest
+/// that either has, or that retention has kept.
 pub fn export_audit_lines(paths: &[PathBuf], output: &mut impl Write) -> Result<Vec<String>> {
-    let (mut gaps, mut expected_number) = (Vec::new(), None);
+    let (mut gaps, mut archived_numbers) = (Vec::new(), BTreeSet::new());
     for path in paths {
         let is_directory = path.metadata().with_path(path)?.is_dir();
         let audit_file_count = match is_directory {
             true => copy_audit_files(path, output, &mut gaps)?,
             false => 0,
         };
-        let mut handle_event = |event| match event {
-            Event::Frame(frame) => write_lines(frame, output).with_path(Path::new(OUTPUT_NAME)),
-            Event::Gap(description) => {
-                gaps.push(description);
-                Ok(())
+        let mut handle_event = |event| {
+            match event {
+                Event::Frame(frame) => {
+                    write_lines(frame, output).with_path(Path::new(OUTPUT_NAME))?
+                }
+                Event::Gap(description) => gaps.push(description),
+                Event::MissingSegments(numbers) => {
+                    gaps.extend(describe_unarchived_segments(numbers, &archived_numbers))
+                }
             }
+            Ok(())
         };
         if is_directory {
             let head = Head::read(path)?;
             let names = list_segments(&path.join(JOURNAL_DIRECTORY))?;
-            // The directory continues the segments before it in `paths`, and skips none of its own.
-            let first_number =
-                (names.into_keys()).fold(expected_number.take().unwrap_or(0), u64::min);
             let start = Position {
-                segment: first_number.max(head.map_or(0, |head| head.first_retained_segment)),
+                segment: (names.into_keys().chain(archived_numbers.first().copied()))
+                    .fold(head.map_or(0, |head| head.first_retained_segment), u64::min),
                 ..Position::default()
             };
-            if read_log(path, head, start, handle_event)?.next_segment == 0 && audit_file_count == 0
-            {
+            let next_segment = read_log(path, head, start, handle_event)?.next_segment;
+            if (archived_numbers.last()).is_some_and(|&number| number >= next_segment) {
+                gaps.push(format!(
+                    "{} is older than the segments before it, so the lines after those are missing",
+                    path.display()
+                ));
+            } else if next_segment == 0 && audit_file_count == 0 {
                 gaps.push(format!(
                     "{} is not an agent's data directory: it has no journal/",
                     path.display()
                 ));
             }
+            archived_numbers.clear();
         } else if let Some(mut segment) = Segment::open(path, 0)? {
             if !read_segment(&mut segment, &mut handle_event)? {
                 gaps.push(describe_missing_end(&segment));
             }
-            let number = segment.position.segment;
-            if let Some(expected) = expected_number
-                .replace(number + 1)
-                .filter(|&expected| expected < number)
-            {
-                gaps.push(describe_missing_segments(expected, number - 1));
-            }
+            archived_numbers.insert(segment.position.segment);
         } else {
             gaps.push(format!("{} has no valid segment header", path.display()));
         }
+    }
+    if let Some((&first, &last)) = archived_numbers.first().zip(archived_numbers.last()) {
+        gaps.extend(describe_unarchived_segments(first..last, &archived_numbers));
     }
     output.flush().with_path(Path::new(OUTPUT_NAME))?;
     Ok(gaps)

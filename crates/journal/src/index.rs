@@ -15,7 +15,7 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use bulwark_storage::{FileFormat, ReadError, create_directory};
+use bulwark_storage::{FileFormat, create_directory};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ use crate::{
     budget::{BucketKey, Entry, Table},
     clock::BudgetClock,
     error::{JournalError, Result, WithPath},
-    log::ignore_absence,
+    log::{ignore_absence, read_intact_file},
     position::Position,
     record::State,
     run::{EncodedEntry, Key, Run, RunInfo},
@@ -104,16 +104,8 @@ impl Index {
         create_directory(directory).with_path(directory)?;
         let manifest_path = directory.join(MANIFEST_FILE);
         let open_runs = || {
-            let (snapshot, infos): (Snapshot, Vec<RunInfo>) = match MANIFEST_FORMAT
-                .read(&manifest_path)
-            {
-                Ok(manifest) => manifest.unwrap_or_default(),
-                Err(ReadError::Damaged { path }) => return Err(JournalError::DamagedIndex(path)),
-                Err(ReadError::Io { path, error }) => return Err(JournalError::Io { path, error }),
-                Err(ReadError::UnknownVersion { path, .. }) => {
-                    return Err(JournalError::UnknownFormat(path));
-                }
-            };
+            let (snapshot, infos): (Snapshot, Vec<RunInfo>) =
+                read_intact_file(&MANIFEST_FORMAT, &manifest_path)?.unwrap_or_default();
             let runs = infos
                 .into_iter()
                 .map(|info| Run::open(directory, info).map(Arc::new));

@@ -26,7 +26,10 @@ use crate::{
     clock::{BudgetClock, HostTime},
     error::{Result, WithPath},
     index::{Index, Snapshot},
-    log::{Event, Head, JOURNAL_DIRECTORY, LogWriter, ignore_absence, read_log},
+    log::{
+        Event, Head, JOURNAL_DIRECTORY, LogWriter, describe_missing_segments, ignore_absence,
+        read_log,
+    },
     position::{Cursor, Position},
     record::{AuditRow, Frame, Record, State},
     siblings::{Siblings, Ticket},
@@ -208,15 +211,19 @@ impl Journal {
         );
         let (mut is_after_gap, mut gap_floor) = (false, None);
         let end = read_log(data_directory, head, start.position, |event| {
+            let mut report_gap = |cause: String| {
+                tracing::error!(
+                    cause,
+                    "the journal lacks records, which count as if they had exhausted every budget"
+                );
+                is_after_gap = true;
+                Ok(())
+            };
             let frame = match event {
                 Event::Frame(frame) => frame,
-                Event::Gap(cause) => {
-                    tracing::error!(
-                        cause,
-                        "the journal lacks records, which count as if they had exhausted every budget"
-                    );
-                    is_after_gap = true;
-                    return Ok(());
+                Event::Gap(cause) => return report_gap(cause),
+                Event::MissingSegments(numbers) => {
+                    return report_gap(describe_missing_segments(numbers));
                 }
             };
             (self.clock, self.sequence) = (frame.clock, frame.sequence);
@@ -229,8 +236,10 @@ impl Journal {
                     Record::State(state) => self.state = state,
                     Record::Budgets(records) => {
                         let mut budgets = self.get_budgets();
-                        (records.into_iter())
-                            .try_for_each(|record| budgets.apply_record(record))?;
+                        (records.into_iter()).try_for_each(|record| match gap_floor {
+                            Some(_) => budgets.apply_record_after_gap(record),
+                            None => budgets.apply_record(record),
+                        })?;
                         self.staged_budget_records.clear();
                     }
                 }
@@ -338,6 +347,7 @@ impl Journal {
     /// Saves the index and the budget time when they are due, merges runs, closes segments, and applies
     /// retention and [`request_loss_acceptance`].
     pub fn maintain_files(&mut self) -> Result<()> {
+        self.storage.log.restore_head()?;
         self.storage.log.restore_segment()?;
         let acceptance_path = self.storage.log.directory.join(ACCEPTANCE_FILE);
         if acceptance_path.exists() {

@@ -2,19 +2,24 @@
 //!
 //! Only one frame is ever unsynced, so a crash can tear only the last one. Invalid bytes are a torn
 //! tail if they are beyond the head and no intact frame follows. Anything else that is missing is a gap.
-//! The head is outside the directory, so it also shows a deleted or restored one.
+//! The head is outside the directory, so it also shows a deleted or restored one. A file with another name has
+//! the newest segment's number, which tells the deletion of both from a first start.
 
 use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind, Seek},
     num::NonZeroUsize,
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
-use bulwark_storage::{FileFormat, ReadError, create_directory, replace_shared_file};
-use serde::{Deserialize, Serialize};
+use bulwark_storage::{
+    FileFormat, ReadError, create_directory, create_missing_directories, is_unreadable_data,
+    replace_shared_file, sync_directory,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     audit_files::list_dated_audit_files,
@@ -29,6 +34,11 @@ pub const JOURNAL_DIRECTORY: &str = "journal";
 const HEAD_FILE: &str = "journal.head";
 const HEAD_FORMAT: FileFormat = FileFormat {
     magic: *b"BWJRNLHD",
+    version: 1,
+};
+const SEGMENT_NUMBER_FILE: &str = "last-audit-segment";
+const SEGMENT_NUMBER_FORMAT: FileFormat = FileFormat {
+    magic: *b"BWJRNLNR",
     version: 1,
 };
 /// A segment of this length is closed. It has about 400,000 requests.
@@ -49,19 +59,52 @@ pub struct Head {
 impl Head {
     /// Returns `None` if the file is missing or damaged.
     pub fn read(data_directory: &Path) -> Result<Option<Self>> {
-        match HEAD_FORMAT.read(&data_directory.join(HEAD_FILE)) {
-            Ok(head) => Ok(head),
-            Err(ReadError::Damaged { .. }) => Ok(None),
-            Err(ReadError::Io { path, error }) => Err(JournalError::Io { path, error }),
-            Err(ReadError::UnknownVersion { path, .. }) => Err(JournalError::UnknownFormat(path)),
+        read_intact_file(&HEAD_FORMAT, &data_directory.join(HEAD_FILE))
+    }
+}
+
+/// Returns `None` if the file is missing or damaged.
+pub fn read_intact_file<T: DeserializeOwned>(
+    format: &FileFormat,
+    path: &Path,
+) -> Result<Option<T>> {
+    match format.read(path) {
+        Ok(value) => Ok(value),
+        Err(ReadError::Io { path, error }) if !is_unreadable_data(&error) => {
+            Err(JournalError::Io { path, error })
+        }
+        Err(ReadError::UnknownVersion { path, .. }) => Err(JournalError::UnknownFormat(path)),
+        Err(error @ (ReadError::Damaged { .. } | ReadError::Io { .. })) => {
+            tracing::warn!(%error, "ignoring a damaged file of the journal");
+            Ok(None)
         }
     }
+}
+
+/// Returns whether `path` still names `file`.
+fn is_file_at_path(file: &File, path: &Path) -> io::Result<bool> {
+    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        metadata => Ok(get_inode(metadata?) == get_inode(file.metadata()?)),
+    }
+}
+
+fn lock_head_file(data_directory: &Path) -> Result<File> {
+    let (path, mut options) = (data_directory.join(HEAD_FILE), File::options());
+    create_missing_directories(data_directory, 0o700).with_path(data_directory)?;
+    let file = (options.create(true).truncate(false).write(true).open(&path)).with_path(&path)?;
+    file.try_lock().map_err(io::Error::other).with_path(&path)?;
+    sync_directory(data_directory).with_path(data_directory)?;
+    Ok(file)
 }
 
 pub enum Event {
     Frame(Frame),
     /// Describes records that were synced and cannot be read.
     Gap(String),
+    /// The numbers of segments that were created and cannot be opened.
+    MissingSegments(Range<u64>),
 }
 
 /// Passes the rest of `segment` to `handle_event`. Returns whether it has the end mark.
@@ -88,7 +131,8 @@ pub fn describe_missing_end(segment: &Segment) -> String {
     format!("{path} is truncated or damaged from byte {offset}")
 }
 
-pub fn describe_missing_segments(first: u64, last: u64) -> String {
+pub fn describe_missing_segments(numbers: Range<u64>) -> String {
+    let (first, last) = (numbers.start, numbers.end - 1);
     match first == last {
         true => format!("segment {first} is missing or has no valid header"),
         false => format!("segments {first} to {last} are missing or have no valid header"),
@@ -109,8 +153,11 @@ pub fn read_log(
     start: Position,
     mut handle_event: impl FnMut(Event) -> Result<()>,
 ) -> Result<LogEnd> {
+    let number_path = data_directory.join(SEGMENT_NUMBER_FILE);
+    let created_number = read_intact_file(&SEGMENT_NUMBER_FORMAT, &number_path)?;
     let names = list_segments(&data_directory.join(JOURNAL_DIRECTORY))?;
     let last_number = (names.keys().last().copied())
+        .max(created_number)
         .max(head.map(|head| head.segment))
         .max((start.offset > 0).then_some(start.segment));
     let next_segment = last_number
@@ -128,10 +175,7 @@ pub fn read_log(
             continue;
         };
         if expected_number < number {
-            handle_event(Event::Gap(describe_missing_segments(
-                expected_number,
-                number - 1,
-            )))?;
+            handle_event(Event::MissingSegments(expected_number..number))?;
         }
         expected_number = number + 1;
         if read_segment(&mut segment, &mut handle_event)? {
@@ -148,10 +192,7 @@ pub fn read_log(
         }
     }
     if expected_number < next_segment {
-        handle_event(Event::Gap(describe_missing_segments(
-            expected_number,
-            next_segment - 1,
-        )))?;
+        handle_event(Event::MissingSegments(expected_number..next_segment))?;
     }
     Ok(LogEnd {
         next_segment,
@@ -175,19 +216,8 @@ pub struct LogWriter {
 impl LogWriter {
     /// Locks the log. [`Self::recover_log`] must precede the first append.
     pub fn lock(data_directory: &Path) -> Result<Self> {
-        let (directory, path) = (
-            data_directory.join(JOURNAL_DIRECTORY),
-            data_directory.join(HEAD_FILE),
-        );
-        (bulwark_storage::create_missing_directories(data_directory, 0o700))
-            .with_path(data_directory)?;
-        let mut options = File::options();
-        let head_file =
-            (options.create(true).truncate(false).write(true).open(&path)).with_path(&path)?;
-        head_file
-            .try_lock()
-            .map_err(io::Error::other)
-            .with_path(&path)?;
+        let head_file = lock_head_file(data_directory)?;
+        let directory = data_directory.join(JOURNAL_DIRECTORY);
         create_directory(&directory).with_path(&directory)?;
         Ok(Self {
             data_directory: data_directory.into(),
@@ -250,11 +280,30 @@ impl LogWriter {
                 Segment::create(&self.directory, self.next_segment, &date)?,
                 date,
             ));
+            self.advance_head()?;
+            let path = self.data_directory.join(SEGMENT_NUMBER_FILE);
+            (SEGMENT_NUMBER_FORMAT.write(&path, &self.next_segment)).with_path(&path)?;
             self.next_segment += 1;
         }
         let (segment, _) = self.segment.as_mut().expect("a segment has been created");
         segment.append_frame(frame)?;
-        (self.head.segment, self.head.offset) = (segment.position.segment, segment.position.offset);
+        self.advance_head()
+    }
+
+    fn advance_head(&mut self) -> Result<()> {
+        let end = self.get_end();
+        (self.head.segment, self.head.offset) = (end.segment, end.offset);
+        self.write_head()
+    }
+
+    /// Writes the head to its path again if it has been moved, replaced or removed.
+    pub fn restore_head(&mut self) -> Result<()> {
+        let path = self.data_directory.join(HEAD_FILE);
+        if is_file_at_path(&self.head_file, &path).with_path(&path)? {
+            return Ok(());
+        }
+        tracing::warn!(path = %path.display(), "restoring the journal's head");
+        self.head_file = lock_head_file(&self.data_directory)?;
         self.write_head()
     }
 
@@ -287,13 +336,11 @@ impl LogWriter {
         let Some((Segment { path, file, .. }, _)) = &mut self.segment else {
             return Ok(());
         };
-        let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
         let mut restore_file = || {
-            match fs::metadata(&path).map(get_inode) {
-                Ok(inode) if inode == get_inode(file.metadata()?) => return Ok(()),
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => tracing::warn!(path = %path.display(), "restoring the journal's open segment"),
+            if is_file_at_path(file, path)? {
+                return Ok(());
             }
+            tracing::warn!(path = %path.display(), "restoring the journal's open segment");
             create_directory(&self.directory)?;
             file.rewind()?;
             replace_shared_file(path, |copy| io::copy(file, copy).map(drop))?;

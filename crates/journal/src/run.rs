@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bulwark_storage::{FRAME_HEADER_BYTES, split_frame, write_frame_header};
+use bulwark_storage::{FRAME_HEADER_BYTES, is_unreadable_data, split_frame, write_frame_header};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -152,7 +152,7 @@ impl Run {
     pub fn open(directory: &Path, info: RunInfo) -> Result<Self> {
         let path = info.build_path(directory);
         let file = match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable_data(&error) => {
                 return Err(JournalError::DamagedIndex(path));
             }
             file => file.with_path(&path)?,
@@ -256,7 +256,9 @@ impl Run {
 
     fn read_exact(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         match self.file.read_exact_at(buffer, offset) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            Err(error)
+                if error.kind() == ErrorKind::UnexpectedEof || is_unreadable_data(&error) =>
+            {
                 Err(self.build_damage_error())
             }
             result => result.with_path(&self.path),

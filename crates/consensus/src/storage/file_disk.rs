@@ -7,9 +7,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use bulwark_storage::is_unreadable_data;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::load::{SET_ASIDE_PREFIX, is_data_file};
@@ -85,14 +85,6 @@ pub fn reinstate_storage(data_directory: &Path) -> io::Result<()> {
         }
     }
     directory.write_file(&directory.path.join(INTACT_MARKER), 0, &[])
-}
-
-/// Returns whether the error of a read means a bad sector, or a checksum failure of the file system.
-pub fn is_unreadable_data(error: &io::Error) -> bool {
-    matches!(
-        Errno::from_io_error(error),
-        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
-    )
 }
 
 struct Directory {

@@ -93,12 +93,14 @@ impl PendingRow {
         Ok(())
     }
 
-    /// Stages the row, or its refusal if no wait can change a denial.
+    /// Stages the row, or its refusal if no wait can change a denial. With `must_defer`, a row that needs the
+    /// ledger is staged as deferred, since the leader need not ask for it again.
     fn stage_or_refuse(
         &mut self,
         journal: &mut Journal<impl Table>,
         times: &LedgerTimes,
         is_timed_out: bool,
+        must_defer: bool,
     ) -> Result<(), JournalError> {
         if let Stage::Unstaged | Stage::Denied(..) = self.stage {
             self.stage_row(journal)?;
@@ -107,17 +109,18 @@ impl PendingRow {
             return Ok(());
         };
         let refusal = match (denial, self.exhaustion_refusals.get(index)) {
-            (Denial::NoUnits, _) => Refusal::NoBudgetUnits,
-            (Denial::CatchingUp, _) if is_timed_out => Refusal::CatchingUp,
-            (Denial::Exhausted(_), Some(refusal)) => refusal.clone(),
+            (Denial::NoUnits, _) => Some(Refusal::NoBudgetUnits),
+            (Denial::CatchingUp, _) if is_timed_out => Some(Refusal::CatchingUp),
+            (Denial::Exhausted(_), Some(refusal)) => Some(refusal.clone()),
             (Denial::Exhausted(charges), None)
                 if (charges.iter()).all(|charge| times.find_deciding_shard(charge).is_none()) =>
             {
-                Refusal::BudgetExhausted
+                Some(Refusal::BudgetExhausted)
             }
+            (Denial::Exhausted(_), None) if must_defer => None,
             _ => return Ok(()),
         };
-        self.drop_query(Decision::Refused(refusal));
+        self.drop_query(refusal.map_or(Decision::Deferred, Decision::Refused));
         self.stage_row(journal)
     }
 
@@ -215,8 +218,9 @@ impl<H: Host> Charging<'_, H> {
         let mut changes = contributor.signals.state_changed.subscribe();
         loop {
             let (times, is_timed_out) = (LedgerTimes::new(host), Instant::now() >= deadline);
+            let must_defer = self.deferral.is_cancelled();
             let stage_row = move |row: &mut PendingRow, journal: &mut Journal<H::Storage>| {
-                row.stage_or_refuse(journal, &times, is_timed_out)
+                row.stage_or_refuse(journal, &times, is_timed_out, must_defer)
             };
             self.update_rows(stage_row, &mut before_sync).await?;
             if !has_stage(&self.rows, |stage| matches!(stage, Stage::Denied(..))) {
@@ -227,8 +231,8 @@ impl<H: Host> Charging<'_, H> {
                 matches!(stage, Stage::Denied(_, Denial::CatchingUp))
             }) {
                 drop(timeout_at(deadline, changes.changed()).await);
-            } else if !self.ask_ledger().await {
-                return Ok(());
+            } else {
+                self.ask_ledger().await;
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bulwark_journal::{BudgetKeys, JobRequest, Query, Row};
+use bulwark_journal::{BucketKey, BudgetKeys, JobRequest, Query, Row};
 use bulwark_messages::{
     batch_api::{PositionRequest, RowFailure, Vote},
     ledger_api::HistoryBounds,
@@ -53,6 +53,7 @@ struct Subject {
 struct CheckedRow {
     /// One for each ID, and one for a row without a readable ID.
     journal_rows: Vec<Row>,
+    budget_keys: Vec<BucketKey>,
     subject: Result<Subject, Refusal>,
 }
 
@@ -60,10 +61,20 @@ struct CheckedRow {
 #[derive(Default)]
 struct FramePositions {
     readers: GroupReaders,
-    /// For each row. `None` for a refused one.
+    /// For each row. `None` unless it has been looked up.
     amounts: Zeroizing<Vec<Option<[u64; VALUE_COUNT]>>>,
     book_claim: Option<BookClaim>,
     hold_epoch: u64,
+}
+
+impl FramePositions {
+    fn has_row(&self, index: usize) -> bool {
+        self.amounts.get(index).is_some_and(Option::is_some)
+    }
+
+    fn has_rows(&self, rows: RowSet) -> bool {
+        rows.iter().all(|index| self.has_row(index))
+    }
 }
 
 /// Applies `refusal` to those of `rows` that have no earlier one.
@@ -205,7 +216,9 @@ impl Contributor {
                 query: queries.next(),
             }));
             drop(queries);
+            let queries = journal_rows.iter().flat_map(|row| &row.query);
             CheckedRow {
+                budget_keys: queries.map(|query| query.keys.key).collect(),
                 journal_rows,
                 subject,
             }
@@ -213,7 +226,8 @@ impl Contributor {
         header.rows.iter().zip(&plaintexts).map(check_row).collect()
     }
 
-    /// Reads the positions of the `rows` without a refusal. An error concerns them all.
+    /// Makes the checks that need I/O, and reads the positions of the `rows` without a refusal, apart from
+    /// those of refused budgets. An error concerns them all.
     async fn read_positions(
         &self,
         host: &impl Host,
@@ -247,18 +261,51 @@ impl Contributor {
         {
             return Err(SealError::UnknownGroup(header.group).into());
         }
-        let queries = Vec::from_iter(rows.iter().zip(&header.rows).filter_map(|(checked, row)| {
-            Some(PositionQuery {
-                applicants: &checked.subject.as_ref().ok()?.applicants,
-                own_job_id: (row.submitter == self.bank).then_some(row.job_id),
-            })
-        }));
+        let selected_rows = (0..rows.len())
+            .filter(|&index| !self.refused_budgets.contains_any(&rows[index].budget_keys));
+        (self.look_up_rows(
+            host,
+            request,
+            rows,
+            selected_rows.collect(),
+            readers,
+            storage_time,
+        ))
+        .await
+    }
+
+    /// Reads the positions of the `selected_rows` without a refusal, from one version of the book.
+    async fn look_up_rows(
+        &self,
+        host: &impl Host,
+        request: &PositionRequest,
+        rows: &[CheckedRow],
+        selected_rows: RowSet,
+        readers: GroupReaders,
+        storage_time: &mut Duration,
+    ) -> Result<FramePositions, Refusal> {
+        let subjects = izip!(0.., rows, &request.header.rows).map(|(index, checked, row)| {
+            let subject = checked.subject.as_ref().ok();
+            subject
+                .filter(|_| selected_rows.contains(index))
+                .zip(Some(row))
+        });
+        let queries =
+            Vec::from_iter(
+                subjects
+                    .clone()
+                    .flatten()
+                    .map(|(subject, row)| PositionQuery {
+                        applicants: &subject.applicants,
+                        own_job_id: (row.submitter == self.bank).then_some(row.job_id),
+                    }),
+            );
         // The book is in memory, so no wait depends on a borrower.
         let lookup = host.look_up_positions(&queries, request);
         let positions = self.delay_meter.measure_wait(storage_time, lookup).await?;
         let mut amounts = positions.amounts.iter();
-        let amounts = rows.iter().zip(&header.rows).map(|(checked, row)| {
-            let grid = checked.subject.as_ref().ok()?.grid;
+        let amounts = subjects.map(|subject| {
+            let (Subject { grid, .. }, row) = subject?;
             let &amounts = amounts.next().expect("each subject has a position");
             self.report_if_unusable(&amounts, row.submitter, row.job_id);
             Some(grid.map_or(amounts, |grid| grid.round_position(amounts)))
@@ -354,7 +401,7 @@ impl Contributor {
             return build_vote(None, &FramePositions::default(), decisions, &[]);
         }
         let (mut rows, mut storage_time) = (self.check_rows(host, request, keys), Duration::ZERO);
-        let positions = (self
+        let mut positions = (self
             .read_positions(host, request, &mut rows, &mut storage_time)
             .await)
             .inspect_err(|refusal| refuse_rows(&mut rows, refusal))
@@ -365,10 +412,10 @@ impl Contributor {
         }));
         // A failed sync or a sibling can stop a row that is already sealed. The others then get a new input.
         let (mut sealed_rows, mut digest) = (RowSet::default(), Ok(None));
-        let mut update_input = |decisions: &[Decision]| {
+        let mut update_input = |positions: &FramePositions, decisions: &[Decision]| {
             let rows = select_contributed_rows(decisions);
-            if std::mem::replace(&mut sealed_rows, rows) != rows {
-                digest = self.send_positions(host, request, &positions, rows);
+            if positions.has_rows(rows) && std::mem::replace(&mut sealed_rows, rows) != rows {
+                digest = self.send_positions(host, request, positions, rows);
             }
         };
         let mut decisions = if request.may_wait {
@@ -377,9 +424,26 @@ impl Contributor {
         } else {
             let deferral = CancellationToken::new();
             deferral.cancel();
-            (self.charge_rows(host, requests, &deferral, storage_time, &mut update_input)).await
+            let before_sync = |decisions: &[Decision]| update_input(&positions, decisions);
+            (self.charge_rows(host, requests, &deferral, storage_time, before_sync)).await
         };
-        update_input(&decisions);
+        let contributed_rows = select_contributed_rows(&decisions);
+        for (index, row) in rows.iter().enumerate() {
+            let is_contributed = contributed_rows.contains(index);
+            if is_contributed || positions.has_row(index) {
+                (self.refused_budgets).record_answer(&row.budget_keys, is_contributed);
+            }
+        }
+        if !positions.has_rows(contributed_rows) {
+            let (readers, time) = (positions.readers, &mut storage_time);
+            match (self.look_up_rows(host, request, &rows, contributed_rows, readers, time)).await {
+                Ok(charged_positions) => positions = charged_positions,
+                Err(refusal) => (contributed_rows.iter())
+                    .filter(|&index| !positions.has_row(index))
+                    .for_each(|index| decisions[index] = Decision::Refused(refusal.clone())),
+            }
+        }
+        update_input(&positions, &decisions);
         if let Err(error) = &digest {
             (sealed_rows.iter())
                 .for_each(|index| decisions[index] = Decision::Refused(error.clone().into()));

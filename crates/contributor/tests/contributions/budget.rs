@@ -188,12 +188,48 @@ async fn refund_delays_neither_a_new_row_nor_another_refund_nor_the_heartbeats()
     assert_eq!(
         agent.list_audit_outcomes()[9..],
         [
-            "contributed",
-            "contributed",
-            "contributed",
-            "ledger_unavailable"
+            &["deferred", "deferred", "deferred", "contributed"][..],
+            &["contributed", "contributed", "deferred"],
+            &["ledger_unavailable"]
         ]
+        .concat()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_row_has_its_audit_line_without_a_second_request() {
+    let agent = TestAgent::start();
+    agent.exhaust_budget(1, 1).await;
+    sleep(TIMEOUT).await;
+    let check = agent.build_check(1, 4).with_co_borrower(2);
+    assert_eq!(agent.collect_rows(&[check]).await, [Deferred]);
+    assert_eq!(agent.list_audit_outcomes()[3..], ["deferred"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_refusals_read_no_position_and_a_restored_unit_does() {
+    let agent = TestAgent::start();
+    agent.exhaust_budget(1, 1).await;
+    assert_eq!(
+        agent.collect_rows(&[agent.build_check(1, 4)]).await,
+        [EXHAUSTED]
+    );
+    agent.read_borrowers.take();
+    for job in 5..8 {
+        let checks = [
+            agent.build_check(1, job),
+            agent.build_check(job.into(), 10 + job).with_co_borrower(1),
+            agent.build_check(2, 20 + job),
+        ];
+        assert_eq!(
+            agent.collect_rows(&checks).await,
+            [EXHAUSTED, EXHAUSTED, Contributed]
+        );
+    }
+    assert_eq!(agent.read_borrowers.take(), [2; 3]);
+    sleep(UNIT_TIME).await;
+    let checks = [1, 2].map(|number| agent.build_check(number.into(), 30 + number));
+    assert_eq!(agent.collect_rows(&checks).await, [Contributed; 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -147,6 +147,8 @@ pub struct TestAgent {
     pub uses: BTreeMap<(u8, u8), ContributionUse>,
     pub asked_spans: RefCell<Vec<ContributionSpan>>,
     pub lookup_count: Cell<usize>,
+    /// The number of each borrower whose position has been read.
+    pub read_borrowers: RefCell<Vec<u64>>,
     pub sent_inputs: RefCell<Vec<(Instant, WorkerId, Digest)>>,
 }
 
@@ -191,6 +193,7 @@ impl TestAgent {
             uses: BTreeMap::new(),
             asked_spans: RefCell::default(),
             lookup_count: Cell::default(),
+            read_borrowers: RefCell::default(),
             sent_inputs: RefCell::default(),
         }
     }
@@ -428,6 +431,8 @@ impl Host for TestAgent {
         self.lookup_count.update(|count| count + 1);
         self.book_result.clone()?;
         let get_number = |id: &BorrowerId| id.as_submitted()[2..].parse::<u64>().unwrap_or(0);
+        (self.read_borrowers.borrow_mut())
+            .extend(rows.iter().flat_map(|row| row.applicants).map(get_number));
         let amounts =
             (rows.iter()).map(|row| get_amounts(row.applicants.iter().map(get_number).sum()));
         Ok(Positions {

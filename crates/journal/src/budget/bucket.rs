@@ -4,13 +4,13 @@
 //! made. Merging is idempotent and never drops a charge that the result does not count, so siblings can
 //! exchange buckets any number of times.
 
-use std::collections::BTreeMap;
+use std::{cmp::max_by_key, collections::BTreeMap};
 
 use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds};
 use bulwark_types::{ids::JobId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::level::{Capacity, Cost, Level, Limits};
+use super::level::{COUNT_TOLERANCE, Capacity, Cost, Level, Limits};
 
 /// Charges per bucket that can be retried for free, or refunded. It bounds a bucket's size.
 const MAX_CHARGE_COUNT: usize = 32;
@@ -51,7 +51,7 @@ pub struct Charge {
     pub(crate) deadline_ranges: Vec<(u64, u64)>,
     /// The number of requests that the charge has paid for.
     pub(crate) request_count: u32,
-    /// The lower bound on the bucket's level, at the budget time of the charge.
+    /// The lower bound on the bucket's level, at the budget time of the charge's newest deadline.
     pub(crate) floor: Level,
     pub(crate) state: ChargeState,
     pub(crate) cost: Cost,
@@ -208,8 +208,9 @@ impl Bucket {
     ) -> f64 {
         let mut charges: Vec<&Charge> = Vec::new();
         for charge in self.charges.iter().filter(|charge| is_counted(charge)) {
-            if !charges.iter().any(|other| other.shares_unit(charge)) {
-                charges.push(charge);
+            match charges.iter_mut().find(|other| other.shares_unit(charge)) {
+                Some(other) => *other = max_by_key(charge, *other, |charge| charge.floor.time),
+                None => charges.push(charge),
             }
         }
         // An imported level can be dated after `time`. It comes first, so that nothing drains until then.
@@ -273,7 +274,6 @@ impl Bucket {
     }
 
     /// Returns the charge whose unit also pays for `request`. It is this agent's, if it has one.
-    /// A restored unit pays for nothing, so that unused attempts cannot be saved up for a larger burst.
     fn find_covering_charge(
         &self,
         request: &JobRequest,
@@ -340,7 +340,8 @@ impl Bucket {
             cost,
             ..Charge::build_carried(sequence, limits.agent_index, floor, 0.0)
         };
-        match self.find_covering_charge(request, floor.time, limits) {
+        let covering_charge = self.find_covering_charge(request, floor.time, limits);
+        match covering_charge {
             Some(own) if own.origin == limits.agent_index => charge = own.clone(),
             Some(other) => {
                 (charge.since, charge.floor) = (other.since, other.floor);
@@ -364,6 +365,21 @@ impl Bucket {
             }
         }
         charge.add_deadline(request.deadline);
+        // A new deadline is a new chance of the job's one verdict, so its unit moves to the present.
+        if covering_charge
+            .is_some_and(|other| other.has_unit() && !other.has_deadline(request.deadline))
+        {
+            charge.floor = floor;
+            let mut bucket = self.clone();
+            bucket.merge_charge(&charge, limits);
+            let query_count = bucket.count_queries(floor.time, limits);
+            if !limits.get_capacity().can_hold(query_count)
+                && query_count > self.count_queries(floor.time, limits) + COUNT_TOLERANCE
+                && !self.has_earlier_attempt(&charge)
+            {
+                return Err(Denial::Exhausted(self.list_refundable_charges()));
+            }
+        }
         Ok(charge)
     }
 
@@ -412,16 +428,17 @@ impl Bucket {
     }
 
     fn fold_oldest_charge(&mut self, limits: Limits) {
-        let charge = self.charges.remove(0);
+        let mut charge = self.charges.remove(0);
+        for other in &mut self.charges {
+            if other.shares_unit(&charge) {
+                charge.floor = max_by_key(other.floor, charge.floor, |floor| floor.time);
+                other.state = ChargeState::Carried(0.0);
+            }
+        }
         self.base = charge.add_to_level(self.base, limits.get_capacity());
         let folded = self.folded.entry(charge.origin).or_default();
         folded.last_sequence = charge.sequence;
         folded.share_level = Self::add_to_share_level(folded.share_level, &charge, limits);
-        for other in &mut self.charges {
-            if other.shares_unit(&charge) {
-                other.state = ChargeState::Carried(0.0);
-            }
-        }
     }
 
     /// Adds what `other` has and this bucket lacks, and returns whether there was any. A settlement does
@@ -445,7 +462,11 @@ impl Bucket {
             .binary_search_by_key(&charge.get_id(), Charge::get_id)
         {
             Ok(index) if get_progress(charge) > get_progress(&self.charges[index]) => {
-                let floor = self.charges[index].floor;
+                let former = &self.charges[index];
+                let floor = match former.deadline_ranges == charge.deadline_ranges {
+                    true => former.floor,
+                    false => max_by_key(former.floor, charge.floor, |floor| floor.time),
+                };
                 self.charges[index] = Charge {
                     floor,
                     ..charge.clone()
@@ -459,6 +480,23 @@ impl Bucket {
             }
             _ => return false,
         }
+        true
+    }
+
+    /// Raises the bucket to the `level` that it had before it lost older charges. The newest charge gets them as
+    /// its floor, so they count once if a sibling returns them. Returns whether that is a change.
+    pub fn restore_level(&mut self, level: Level, limits: Limits) -> bool {
+        if level.query_count <= self.count_queries(level.time, limits) + COUNT_TOLERANCE {
+            return false;
+        }
+        let charges = self.charges.iter_mut().filter(|charge| charge.has_unit());
+        let Some(charge) = charges.max_by_key(|charge| charge.floor.time) else {
+            return false;
+        };
+        charge.floor = Level {
+            query_count: (level.query_count - charge.cost.count_units()).max(0.0),
+            time: level.time,
+        };
         true
     }
 

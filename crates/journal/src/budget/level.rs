@@ -6,7 +6,7 @@ use bulwark_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// Absorbs the rounding of fractional counts.
-const COUNT_TOLERANCE: f64 = 1e-12;
+pub const COUNT_TOLERANCE: f64 = 1e-12;
 
 /// The size of each budget, and the agents that share it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

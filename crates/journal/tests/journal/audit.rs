@@ -98,6 +98,36 @@ fn data_directory_continues_the_archived_segments_before_it() {
 }
 
 #[test]
+fn export_names_each_segment_that_neither_the_archive_nor_the_directory_has() {
+    for retention_days in [None, NonZeroUsize::new(1)] {
+        let (mut agent, archive) = (TestAgent::create(), tempfile::tempdir().unwrap());
+        agent.settings.retention_days = retention_days;
+        for job in 0..6 {
+            agent.restart();
+            agent.charge_query(build_query(job, job)).unwrap();
+            agent.stop();
+            let path = agent.list_files("segment").pop().unwrap();
+            fs::copy(&path, archive.path().join(path.file_name().unwrap())).unwrap();
+            agent.advance_time(DAY_MS);
+        }
+        if retention_days.is_none() {
+            (agent.list_files("segment")[..4].iter())
+                .for_each(|path| fs::remove_file(path).unwrap());
+        }
+        let archived = list_files(archive.path());
+        for mask in 0..16 {
+            let has_segment = |number: &usize| mask >> number & 1 == 1;
+            let paths = (0..4).filter(has_segment).map(|n| archived[n].clone());
+            let (_, gaps) = export_paths(&Vec::from_iter(paths.chain([agent.get_path("")])));
+            // Retention permits a log without its oldest segments.
+            let first_number = retention_days.map_or(0, |_| (0..4).find(has_segment).unwrap_or(4));
+            let is_complete = (first_number..4).all(|number| has_segment(&number));
+            assert_eq!(gaps.is_empty(), is_complete, "mask {mask:04b}: {gaps:?}");
+        }
+    }
+}
+
+#[test]
 fn retention_keeps_budgets_and_the_newest_dates_across_clock_steps() {
     let mut agent = TestAgent::start();
     agent.settings.retention_days = NonZeroUsize::new(2);

@@ -125,6 +125,29 @@ fn unused_attempt_pays_for_no_retry_once_time_has_restored_its_unit() {
 }
 
 #[test]
+fn late_retries_and_new_jobs_share_one_burst() {
+    for delay_ms in [0, UNIT_MS, 3 * UNIT_MS - 1] {
+        for are_retries_first in [true, false] {
+            let mut agent = TestAgent::start();
+            for job in 0..3 {
+                agent.charge_query(build_query(1, job)).unwrap();
+            }
+            agent.advance_time(delay_ms);
+            let mut count = if are_retries_first {
+                0
+            } else {
+                agent.exhaust_budget(1)
+            };
+            for job in 0..3 {
+                count += u32::from(agent.charge_query(build_retry(1, job, 5)).is_ok());
+            }
+            agent.restart();
+            assert_eq!(count + agent.exhaust_budget(1), 3, "after {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn refund_outlasts_a_crash_and_does_not_apply_after_a_further_retry() {
     let mut agent = TestAgent::start();
     for job in 0..3 {

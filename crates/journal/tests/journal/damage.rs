@@ -169,6 +169,66 @@ fn rebuilt_index_counts_a_missing_segment_only_within_the_window() {
 }
 
 #[test]
+fn rebuilt_index_keeps_the_level_that_later_charges_have_added_to() {
+    for unit_count in 1..6 {
+        let mut agent = TestAgent::start();
+        assert_eq!(agent.exhaust_budget(1), 3);
+        agent.restart();
+        for _ in 0..unit_count {
+            agent.advance_time(UNIT_MS);
+            assert_eq!(agent.exhaust_budget(1), 1);
+        }
+        agent.stop();
+        fs::remove_file(&agent.list_files("segment")[0]).unwrap();
+        fs::remove_dir_all(agent.get_path("journal/index")).unwrap();
+        agent.restart();
+        assert_eq!(agent.exhaust_budget(1), 0, "after {unit_count} units");
+        agent.advance_time(UNIT_MS);
+        assert_eq!(agent.exhaust_budget(1), 1, "after {unit_count} units");
+    }
+}
+
+#[test]
+fn deletion_of_the_directory_and_the_head_is_a_loss_and_repeats_no_segment_number() {
+    let mut agent = start_with_history();
+    agent.stop();
+    fs::remove_dir_all(agent.get_path("journal")).unwrap();
+    fs::remove_file(agent.get_path("journal.head")).unwrap();
+    agent.restart();
+    assert_eq!(agent.charge_query(build_query(1, 1)), Err(Denial::NoUnits));
+    assert!(agent.get_journal().describe_fault().is_some());
+    assert_eq!(
+        agent.export_lines().1,
+        ["segments 0 to 1 are missing or have no valid header"]
+    );
+}
+
+#[test]
+fn deleted_head_returns_so_that_a_torn_tail_is_no_loss() {
+    let mut agent = start_with_history();
+    fs::remove_file(agent.get_path("journal.head")).unwrap();
+    agent.get_journal().maintain_files().unwrap();
+    agent.journal = None;
+    let path = agent.list_files("open").remove(0);
+    fs::write(&path, [fs::read(&path).unwrap(), vec![0xaa; 9]].concat()).unwrap();
+    assert_eq!(count_remaining_queries(&mut agent), [0, 0, 3]);
+}
+
+#[test]
+fn unreadable_index_file_is_rebuilt() {
+    let mut agent = start_with_history();
+    agent.stop();
+    let backup = agent.create_backup();
+    for path in list_files(&agent.get_path("journal/index")) {
+        agent.restore_backup(&backup);
+        fs::remove_file(&path).unwrap();
+        // A read of its first page fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        assert_eq!(count_remaining_queries(&mut agent), [0, 0, 3], "{path:?}");
+    }
+}
+
+#[test]
 fn other_root_secret_restores_no_query() {
     let mut agent = TestAgent::start();
     agent.settings.key_fingerprint += 1;

@@ -407,6 +407,17 @@ fn job_costs_one_unit_whichever_agents_it_reaches_and_either_refunds_it() {
 }
 
 #[test]
+fn late_retry_at_either_agent_takes_its_unit_from_both() {
+    for index in [0, 1] {
+        let mut bank = TestBank::start(2, 1, 3);
+        assert!((0..3).all(|job| bank.request_contribution(0, build_query(1, job))));
+        (bank.agents.iter_mut()).for_each(|agent| agent.advance_time(2 * UNIT_MS));
+        assert!((0..3).all(|job| bank.request_contribution(index, build_retry(1, job, 5))));
+        assert_eq!([0, 1].map(|index| bank.exhaust_budget(index, 1)), [0, 0]);
+    }
+}
+
+#[test]
 fn race_for_the_last_units_grants_exactly_those() {
     let mut bank = TestBank::start(3, 1, 3);
     let tickets = Vec::from_iter((0..9).map(|job| {
