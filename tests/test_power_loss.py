@@ -12,7 +12,7 @@ from typing import Any
 
 import httpx
 import pytest
-from local_cluster import TIMEOUT_SECONDS, Cluster, run_cluster, wait_until
+from local_cluster import BINARY, TIMEOUT_SECONDS, Cluster, run_cluster, wait_until
 
 
 class DurableState:
@@ -96,15 +96,21 @@ def cut_power(cluster: Cluster, state: DurableState) -> None:
     wait_until(lambda: not list_unready_names(), list_unready_names)
 
 
-def test_power_loss_keeps_jobs_holds_budgets_and_keys(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def record_syncs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> DurableState:
+    """Loads `power_loss.c` into every later process."""
     library, source = tmp_path / "power_loss.so", Path(__file__).with_name("power_loss.c")
     subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
     state = DurableState(tmp_path / "durable")
     state.directory.mkdir()
     monkeypatch.setenv("DURABLE_DIRECTORY", str(state.directory))
     monkeypatch.setenv("LD_PRELOAD", str(library))
+    return state
+
+
+def test_power_loss_keeps_jobs_holds_budgets_and_keys(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    state = record_syncs(tmp_path, monkeypatch)
     with run_cluster(tmp_path / "cluster", "--groups", "1", "--query-budget", "1") as cluster:
         bank = cluster.manifest["banks"][0]
         headers = {"Authorization": f"Bearer {bank['api_token']}"}
@@ -128,3 +134,23 @@ def test_power_loss_keeps_jobs_holds_budgets_and_keys(
         assert read_documents() == expected_documents
         assert cluster.run_checks(1, borrower_id="b-1") == {"contributor_failed": 1}
         assert cluster.run_checks(1) == {"succeeded": 1}
+
+
+def test_damage_to_the_last_answered_frame_is_a_gap_after_a_power_loss(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    state = record_syncs(tmp_path, monkeypatch)
+    with run_cluster(tmp_path / "cluster", "--groups", "1") as cluster:
+        agent = next(p for p in cluster.manifest["processes"] if p["name"] == "bank:bank-01")
+        assert cluster.run_checks(1, contributors=["bank-01"]) == {"succeeded": 1}
+        with open(os.pidfd_open(agent["pid"])) as pidfd:
+            os.kill(agent["pid"], signal.SIGKILL)
+            assert select.select([pidfd], [], [], TIMEOUT_SECONDS)[0]
+        directory = Path(agent["data_directory"])
+        state.restore_directory(directory)
+        segment = max(directory.glob("journal/*.open"))
+        os.truncate(segment, segment.stat().st_size - 1)
+        command = [BINARY, "journal", "export", directory]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert result.returncode == 1
+        assert "is truncated or damaged" in result.stderr

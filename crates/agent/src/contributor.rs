@@ -8,11 +8,22 @@ use std::sync::Arc;
 pub use bulwark_contributor::{JournalUnavailable, Refusal};
 use bulwark_journal::{Limits, Settings};
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_types::{ids::AgentId, outage::MIN_DOWN_DELAY};
+use bulwark_types::{
+    ids::{AgentId, ShardId},
+    outage::MIN_DOWN_DELAY,
+    record::SignedRecord,
+    topology::Topology,
+};
 use tokio::time::timeout;
 
 use self::{former_format::open_former_format, journal_thread::JournalThread};
 use crate::{config::AgentConfig, positions::PositionSource};
+
+/// Lists the shards whose registers arbitrate between a bank's agents. One that never had slots may never have run.
+pub fn list_arbitrating_shards(topology: &Topology, record: &SignedRecord) -> Vec<ShardId> {
+    let used_shards = record.slots.list_used_shards().into_iter();
+    Vec::from_iter(used_shards.filter(|shard| topology.shards.contains_key(shard)))
+}
 
 /// The bank's positions, and the records of who asked for them.
 pub struct Contributor {
@@ -59,6 +70,7 @@ impl Contributor {
                 settings,
                 id.bank,
                 context.topology.clone(),
+                context.network.get_records().subscribe(),
             )?,
             core: bulwark_contributor::Contributor::new(id.bank, former_format)
                 .with_grid_multiplier(config.query_budget.grid_multiplier),

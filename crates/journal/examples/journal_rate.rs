@@ -42,6 +42,7 @@ fn build_row(borrower: u64, job: u64, now: HostTime) -> Row {
                 ..BudgetKeys::default()
             },
             request: JobRequest {
+                request_tag: Digest::default().into(),
                 job_id,
                 deadline: now.wall_time.add_ms(3000),
                 since: now.wall_time,

@@ -327,11 +327,20 @@ impl<T: Table> Budgets<'_, T> {
     }
 
     /// Returns the seconds until time alone makes room for a query of `keys`, or `None` if it never will.
-    pub fn compute_retry_delay(&mut self, keys: &BudgetKeys) -> Result<Option<u32>> {
+    /// With `may_lack_charges`, a refused budget that has room here counts as exhausted at a sibling.
+    pub fn compute_retry_delay(
+        &mut self,
+        keys: &BudgetKeys,
+        may_lack_charges: bool,
+    ) -> Result<Option<u32>> {
         let ((bucket, _, _, floor), capacity) =
             (self.load_budget(keys)?, self.limits.get_capacity());
-        let level = floor.raise_to(self.get_level(&bucket), capacity);
-        Ok(capacity.compute_drain_seconds(level.query_count + keys.get_cost().count_units()))
+        let unit_count = keys.get_cost().count_units();
+        let mut query_count = (floor.raise_to(self.get_level(&bucket), capacity)).query_count;
+        if may_lack_charges && capacity.can_hold(query_count + unit_count) {
+            query_count = capacity.query_count;
+        }
+        Ok(capacity.compute_drain_seconds(query_count + unit_count))
     }
 
     /// Decides on `query`, and with `is_committed` counts it. A new charge gets `sequence`.

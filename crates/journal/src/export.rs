@@ -134,6 +134,12 @@ pub fn export_audit_lines(paths: &[PathBuf], output: &mut impl Write) -> Result<
         let mut handle_event = |event| {
             match event {
                 Event::Frame(frame) => {
+                    if (frame.records.iter()).any(|record| matches!(record, Record::Rollback)) {
+                        gaps.push(format!(
+                            "lines before {} are missing, since the data directory was emptied or restored from an older copy",
+                            frame.wall_time
+                        ));
+                    }
                     write_lines(frame, output).with_path(Path::new(OUTPUT_NAME))?
                 }
                 Event::Gap(description) => gaps.push(description),

@@ -160,6 +160,7 @@ impl Journal {
         let mut journal = Self::restore_snapshot(Files { index, log }, settings, snapshot);
         journal.wall_time = now.wall_time;
         let ends_with_gap = journal.replay_log(data_directory)?;
+        // The registers can still show that the journal predates a sibling's start.
         journal.siblings = Siblings::new(settings.limits, journal.sequence);
         if journal.state.key_fingerprint.is_none() && !ends_with_gap {
             journal.import_budgets(data_directory, now)?;
@@ -185,9 +186,11 @@ impl Journal {
             );
             journal.state.floor = journal.build_exhausted_level();
         }
-        journal
-            .siblings
-            .add_siblings(settings.limits, journal.sequence);
+        let started_count = journal.state.get_started_agent_count();
+        let agent_count = started_count.unwrap_or(settings.limits.agent_count);
+        journal.limits.agent_count = 0;
+        journal.share_budgets(agent_count.max(settings.limits.agent_index + 1));
+        (journal.state.siblings.keys()).for_each(|&index| journal.siblings.expect_row(index));
         journal.try_finish_catch_up();
         // The snapshot moves past a gap only together with the state that accounts for it.
         journal.flush_index()?;
@@ -232,7 +235,7 @@ impl Journal {
             }
             for record in frame.records {
                 match record {
-                    Record::Requests(..) => {}
+                    Record::Requests(..) | Record::Rollback => {}
                     Record::State(state) => self.state = state,
                     Record::Budgets(records) => {
                         let mut budgets = self.get_budgets();
@@ -263,7 +266,7 @@ impl Journal {
         Ok(is_after_gap)
     }
 
-    /// Returns once everything staged would outlast a power loss. That takes one write and one sync.
+    /// Returns once everything staged would outlast a power loss. That takes one sync of the log and one of its head.
     pub fn sync_rows(&mut self) -> Result<()> {
         let mut records = take(&mut self.staged_requests);
         if !self.staged_budget_records.is_empty() {
@@ -384,7 +387,7 @@ impl Journal {
                     .close_segments(first_open_segment, self.retention_days),
             );
         }
-        self.storage.log.sync_head()
+        Ok(())
     }
 
     /// Closes the open segment and saves the index, so that the next start reads no segment.
@@ -399,6 +402,6 @@ impl Journal {
                 .log
                 .close_segments(end.segment, self.retention_days),
         );
-        self.storage.log.sync_head()
+        Ok(())
     }
 }

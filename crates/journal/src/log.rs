@@ -207,7 +207,6 @@ pub struct LogWriter {
     /// Locked.
     head_file: File,
     head: Head,
-    is_head_synced: bool,
     /// With its date. It is created by the next append.
     segment: Option<(Segment, String)>,
     next_segment: u64,
@@ -224,7 +223,6 @@ impl LogWriter {
             directory,
             head_file,
             head: Head::default(),
-            is_head_synced: true,
             segment: None,
             next_segment: 0,
         })
@@ -307,20 +305,13 @@ impl LogWriter {
         self.write_head()
     }
 
-    /// The answer need not wait for a sync of the head, since its former value stays a lower bound.
+    /// An answer waits for this sync too, since only the head tells its damaged frame from a torn one.
     fn write_head(&mut self) -> Result<()> {
-        self.is_head_synced = false;
-        let result = self
+        (self
             .head_file
-            .write_all_at(&HEAD_FORMAT.encode(&self.head), 0);
-        result.with_path(&self.data_directory.join(HEAD_FILE))
-    }
-
-    pub fn sync_head(&mut self) -> Result<()> {
-        match std::mem::replace(&mut self.is_head_synced, true) {
-            true => Ok(()),
-            false => (self.head_file.sync_data()).with_path(&self.data_directory.join(HEAD_FILE)),
-        }
+            .write_all_at(&HEAD_FORMAT.encode(&self.head), 0))
+        .and_then(|()| self.head_file.sync_data())
+        .with_path(&self.data_directory.join(HEAD_FILE))
     }
 
     /// Writes the end mark. The next append starts a new segment.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     budget::{BudgetRecord, Level, Losses},
     clock::BudgetClock,
-    position::Cursor,
+    position::{Cursor, Position},
 };
 
 /// The records of one sync. A frame without records ends its segment.
@@ -34,6 +34,8 @@ pub enum Record {
     Budgets(Vec<BudgetRecord>),
     /// Replaces the state. The first frame of each segment has one.
     State(State),
+    /// A shard has shown that this log is empty or an old copy, and so lacks requests from before this frame.
+    Rollback,
 }
 
 /// What holds for all budgets.
@@ -56,6 +58,29 @@ pub struct State {
 pub struct SiblingState {
     pub cursor: Option<Cursor>,
     pub floor: Level,
+}
+
+impl State {
+    /// The cursor of the first agent that is known never to have run. No log has this position.
+    const UNSTARTED: Option<Cursor> = Some(Cursor::Log(
+        Position {
+            segment: 0,
+            salt: 0,
+            offset: 0,
+        },
+        0,
+    ));
+
+    /// Returns the index from which no agent can have contributed, if this journal knows one.
+    pub fn get_started_agent_count(&self) -> Option<u8> {
+        (self.siblings.iter())
+            .find_map(|(&index, sibling)| (sibling.cursor == Self::UNSTARTED).then_some(index))
+    }
+
+    pub fn set_started_agent_count(&mut self, agent_count: u8) {
+        (self.siblings).retain(|_, sibling| sibling.cursor != Self::UNSTARTED);
+        self.siblings.entry(agent_count).or_default().cursor = Self::UNSTARTED;
+    }
 }
 
 /// One request. It has no amount, and does not tell whether the bank knows the borrower.

@@ -86,6 +86,8 @@ struct Link {
     /// Whether its last message said so.
     is_catching_up: bool,
     has_exchanged: bool,
+    /// Whether the sibling ran before this start, or has had a row since.
+    is_row_expected: bool,
 }
 
 struct ShardState {
@@ -166,6 +168,7 @@ impl Siblings {
                 was_catching_up: false,
                 is_catching_up: false,
                 has_exchanged: false,
+                is_row_expected: false,
             });
         }
     }
@@ -175,6 +178,20 @@ impl Siblings {
         for link in self.links.values_mut() {
             (link.unconfirmed_sequence, link.fenced_sequence) = (sequence, sequence);
         }
+    }
+
+    /// Records that the sibling with `index` has run, so that a shard's restore explains the absence of its row.
+    pub fn expect_row(&mut self, index: u8) {
+        if let Some(link) = self.links.get_mut(&index) {
+            link.is_row_expected = true;
+        }
+    }
+
+    /// Returns whether no shard has the row of a sibling that has run. That row can have fenced every key.
+    fn has_lost_row(&self, index: u8) -> bool {
+        (self.links.get(&index)).is_some_and(|link| link.is_row_expected)
+            && self.has_read_all_shards()
+            && (self.list_registers()).all(|register| !register.rows.contains_key(&index))
     }
 
     pub fn add_shard(&mut self, shard: ShardId) {
@@ -299,6 +316,10 @@ impl Siblings {
                 .all(|register| !register.rows.contains_key(&self.agent_index))
     }
 
+    pub fn has_unresponsive_sibling(&self) -> bool {
+        self.links.values().any(|link| !link.is_responsive)
+    }
+
     /// Returns false if there is no sibling.
     pub fn are_all_responsive(&self) -> bool {
         let is_responsive = |link: &Link| link.is_responsive || link.is_catching_up;
@@ -354,7 +375,8 @@ impl Siblings {
     /// Returns a sibling that has fenced this agent for all keys. One that confirms charges counts only
     /// with `includes_responsive`.
     pub fn find_fencing_sibling(&self, includes_responsive: bool) -> Option<u8> {
-        let has_fenced = |index| self.has_fenced(index, KeyFilter::is_saturated);
+        let has_fenced =
+            |index| self.has_fenced(index, KeyFilter::is_saturated) || self.has_lost_row(index);
         let is_unresponsive =
             |link: &Link| !link.is_responsive || link.confirmed_sequence.is_none();
         (self.links.iter()).find_map(|(&index, link)| {
@@ -481,6 +503,7 @@ impl Siblings {
             (Some(Detached | Fenced), requested) => requested.min(Detached),
             // The sibling may not know this shard, and may have fenced this agent in the others.
             (None, _) if has_row_elsewhere || !self.has_read_all_shards() => Attached,
+            (None, _) if self.has_lost_row(index) => Attached,
             // The sibling has never run, but an earlier release may have used its share.
             (None, requested) => requested.min(Detached),
         };
@@ -555,6 +578,7 @@ impl Siblings {
         if self.is_retired(shard) {
             return false;
         }
+        (register.rows.keys()).for_each(|&index| self.expect_row(index));
         (register.retired_shards.iter()).for_each(|&retired| self.retire_shard(retired));
         let (previous, row) = (
             self.shards.remove(&shard).flatten(),

@@ -344,6 +344,18 @@ pub struct ContributionSpan {
     pub last_deadline: Timestamp,
     /// The `attempt` of the rows that the contributions were for.
     pub attempt: u8,
+    /// Set if all those rows had one `request_digest`. Another request can have the same key and deadline.
+    pub request_tag: Option<RequestTag>,
+}
+
+/// The start of a `request_digest`. A collision only withholds a refund.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
+pub struct RequestTag(pub [u8; 4]);
+
+impl From<Digest> for RequestTag {
+    fn from(request_digest: Digest) -> Self {
+        Self(std::array::from_fn(|index| request_digest.0[index]))
+    }
 }
 
 /// All that a contributor learns about a [`ContributionSpan`].

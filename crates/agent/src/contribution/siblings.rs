@@ -21,7 +21,10 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{agent::Agent, contributor::JournalUnavailable};
+use crate::{
+    agent::Agent,
+    contributor::{JournalUnavailable, list_arbitrating_shards},
+};
 
 /// Answers the `request` of the authenticated `sibling`.
 pub async fn answer_exchange(agent: &Agent, sibling: AgentId, request: &[u8]) -> Option<Bytes> {
@@ -158,9 +161,10 @@ async fn update_register_forever(agent: Arc<Agent>, shard: ShardId) {
     }
 }
 
-/// Runs a task for each sibling in any revision of `topology` and, if there is one, for each shard.
+/// Runs a task for each sibling in any revision of `topology` and for each used shard.
 pub async fn share_budget_forever(agent: Arc<Agent>, mut topology: watch::Receiver<Arc<Topology>>) {
     let (mut tasks, mut siblings, mut shards) = (JoinSet::new(), BTreeSet::new(), BTreeSet::new());
+    let mut record = agent.network.get_records().subscribe();
     loop {
         let revision = topology.borrow_and_update().clone();
         for sibling in revision.list_bank_agents(agent.bank) {
@@ -168,12 +172,18 @@ pub async fn share_budget_forever(agent: Arc<Agent>, mut topology: watch::Receiv
                 tasks.spawn(exchange_journals_forever(agent.clone(), sibling));
             }
         }
-        for &shard in revision.shards.keys() {
-            if !siblings.is_empty() && shards.insert(shard) {
+        let used_shards = list_arbitrating_shards(&revision, &record.borrow_and_update());
+        for shard in used_shards {
+            if shards.insert(shard) {
                 tasks.spawn(update_register_forever(agent.clone(), shard));
             }
         }
-        if topology.changed().await.is_err() {
+        if (tokio::select! {
+            result = topology.changed() => result,
+            result = record.changed() => result,
+        })
+        .is_err()
+        {
             return std::future::pending().await;
         }
     }

@@ -15,9 +15,13 @@ use std::{
 
 use bulwark_contributor::JournalUnavailable;
 use bulwark_journal::{HostTime, Journal, JournalError, Settings, timing::MAINTENANCE_INTERVAL};
-use bulwark_types::{TIMEOUT_RANGE_MS, ids::BankId, outage::MIN_DOWN_DELAY, topology::Topology};
+use bulwark_types::{
+    TIMEOUT_RANGE_MS, ids::BankId, outage::MIN_DOWN_DELAY, record::SignedRecord, topology::Topology,
+};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+
+use super::list_arbitrating_shards;
 
 /// Bounds the size of a frame.
 const MAX_BATCH_COUNT: usize = 4096;
@@ -59,6 +63,7 @@ struct Worker {
     settings: Settings,
     bank: BankId,
     topology: watch::Receiver<Arc<Topology>>,
+    record: watch::Receiver<SignedRecord>,
     status: Arc<Mutex<Status>>,
     journal: Option<Journal>,
 }
@@ -107,12 +112,15 @@ impl Worker {
             return Ok(());
         };
         journal.set_time(HostTime::now());
-        if self.topology.has_changed().unwrap_or(true) {
-            let topology = self.topology.borrow_and_update();
-            journal.set_topology(
-                topology.get_agent_count(self.bank),
-                topology.shards.keys().copied(),
-            );
+        if [self.topology.has_changed(), self.record.has_changed()]
+            .into_iter()
+            .any(|result| result.unwrap_or(true))
+        {
+            let topology = self.topology.borrow_and_update().clone();
+            journal.add_shards(list_arbitrating_shards(
+                &topology,
+                &self.record.borrow_and_update(),
+            ));
         }
         let mut replies = Vec::new();
         for operation in operations {
@@ -165,6 +173,7 @@ impl JournalThread {
         settings: Settings,
         bank: BankId,
         topology: watch::Receiver<Arc<Topology>>,
+        record: watch::Receiver<SignedRecord>,
     ) -> io::Result<Self> {
         let ((queue, receiver), status) = (mpsc::channel(), Arc::<Mutex<Status>>::default());
         let worker = Worker {
@@ -172,6 +181,7 @@ impl JournalThread {
             settings,
             bank,
             topology,
+            record,
             status: status.clone(),
             journal: None,
         };

@@ -353,6 +353,7 @@ async fn serve_ledger(
 ) {
     let mut long_polls = Vec::new();
     let mut holds = HoldTable::default();
+    let mut register = bulwark_types::sibling_register::SiblingRegister::default();
     while let Some(incoming) = inbox.recv().await {
         let responder = incoming.responder;
         match wire::decode(&incoming.payload).unwrap() {
@@ -380,6 +381,14 @@ async fn serve_ledger(
                 let request = BankRequest::SyncHolds(sync);
                 LedgerCall { request, responder }.respond(BankResponse::Holds(page.into()));
             }
+            LedgerRequest::Witnessed(_, _, BankRequest::SwapSiblingRegister(write)) => {
+                if let Some(write) = &write {
+                    register.apply_write(0, write.clone());
+                }
+                let request = BankRequest::SwapSiblingRegister(write);
+                LedgerCall { request, responder }
+                    .respond(BankResponse::SiblingRegister(register.clone()));
+            }
             // The verification of the root secret. A listing asks for at least two jobs.
             LedgerRequest::Witnessed(
                 _,
@@ -392,7 +401,9 @@ async fn serve_ledger(
             LedgerRequest::Witnessed(_, _, request)
                 if !matches!(
                     request,
-                    BankRequest::ReportWebhook(_) | BankRequest::Heartbeat(_)
+                    BankRequest::ReportWebhook(_)
+                        | BankRequest::Heartbeat(_)
+                        | BankRequest::ExchangeBook { .. }
                 ) =>
             {
                 drop(calls.send(LedgerCall { request, responder }));

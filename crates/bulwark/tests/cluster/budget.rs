@@ -316,6 +316,30 @@ async fn idempotency_conflict_costs_no_budget() {
 }
 
 #[tokio::test]
+async fn overlapping_repeats_each_get_their_retry_delay() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, mut request) = (connect_desk(&cluster), build_request("b-1"));
+    assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
+    (request["contributors"], request["timeout_ms"]) = (json!(["bank-01"]), json!(20_000));
+    // The pause keeps the first request in flight. The others get later deadlines.
+    let agent = parse_node("bank:bank-01");
+    cluster.pause_process(agent).unwrap();
+    let submit_after = async |delay_ms| {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        submit_until_decided(&desk, "repeat", &request).await
+    };
+    let resume_agent = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        (cluster.signal_process(agent, rustix::process::Signal::CONT)).unwrap();
+    };
+    let (first, second, ()) = tokio::join!(submit_after(0), submit_after(20), resume_agent);
+    for problem in [first, second].map(Result::unwrap_err) {
+        assert!(problem["retry_after_ms"].is_u64(), "{problem}");
+    }
+}
+
+#[tokio::test]
 async fn replacement_of_the_budget_store_restores_no_query() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
@@ -344,6 +368,23 @@ async fn loss_of_the_data_directory_restores_no_query() {
         verdict_count, 0,
         "LEAK20: an empty data directory has restored the budget"
     );
+}
+
+#[tokio::test]
+async fn export_of_a_sole_agent_names_the_loss_of_its_data_directory() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let mut export = std::process::Command::new(BINARY);
+    (export.args(["journal", "export"])).arg(workspace.join("cluster/bank-01/data"));
+    assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
+    assert!(export.output().unwrap().status.success());
+    tokio::time::sleep(3 * bulwark_journal::timing::REGISTER_INTERVAL).await;
+    restart_without_directory(&cluster, "").await;
+    wait_until("the export names the gap", async || {
+        String::from_utf8_lossy(&export.output().unwrap().stderr).contains("was emptied")
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -191,6 +191,7 @@ impl Contributor {
             let subject = parse_subject(row, plaintext);
             let job_request = JobRequest {
                 job_id: row.get_submission_id(),
+                request_tag: row.request_digest.into(),
                 deadline: row.deadline,
                 attempt: row.attempt,
                 recovery_id: header.id.recovery_id,

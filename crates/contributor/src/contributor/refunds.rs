@@ -34,9 +34,8 @@ impl LedgerTimes {
         let shard = self.topology.get_job_shard(charge.job_id);
         let has_ended =
             (self.times.get(&shard)?).is_none_or(|time| time > charge.get_last_deadline());
-        // The submitter can have the record of a move before this agent has.
-        let has_added_shard = (self.times.keys()).any(|id| !self.topology.shard_table.contains(id));
-        (has_ended || has_added_shard).then_some(shard)
+        // The submitter can have the record of a move or a retirement before this agent has.
+        (has_ended || self.times.len() > 1).then_some(shard)
     }
 }
 

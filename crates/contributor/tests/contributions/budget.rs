@@ -3,7 +3,7 @@
 use bulwark_messages::{
     agent_api::ContributionFailureReason::LedgerUnavailable, ledger_api::ContributionUse::*,
 };
-use bulwark_types::ids::BankId;
+use bulwark_types::ids::{BankId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{Answer::*, *};
@@ -140,6 +140,20 @@ async fn only_the_proof_that_an_attempt_was_never_leased_returns_its_unit() {
                 .all(|span| span.last_deadline == checks[0].deadline)
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unit_returns_before_its_deadline_if_any_other_shard_can_have_taken_its_key() {
+    let mut agent = TestAgent::start();
+    let topology = &mut agent.cluster.topology;
+    (topology.shards).insert(ShardId(1), topology.shards[&SHARD].clone());
+    // No job of this test has the last slot.
+    topology.shard_table.resize(256, SHARD);
+    topology.shard_table[255] = ShardId(1);
+    agent.exhaust_budget(1, 1).await;
+    agent.uses = [((1, 0), Pending), ((2, 0), Pending), ((3, 0), Unused)].into();
+    let checks = [agent.build_check(1, 4)];
+    assert_eq!(agent.collect_deferred_rows(&checks).await, [Contributed]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -173,7 +173,7 @@ impl TestAgent {
         };
         let mut journal =
             Journal::open(directory.path(), settings, build_host_time(START_TIME)).unwrap();
-        journal.set_topology(agent_count, [SHARD]);
+        journal.add_shards([SHARD]);
         Self {
             contributor: Contributor::new(BANK, None),
             secret: cluster.secrets[&NodeId::Agent(BANK.into())].clone().into(),

@@ -6,7 +6,7 @@
 
 use std::{cmp::max_by_key, collections::BTreeMap};
 
-use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds};
+use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds, RequestTag};
 use bulwark_types::{ids::JobId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -19,15 +19,49 @@ const MAX_DEADLINE_COUNT: usize = 8;
 
 /// In the order in which one state replaces another.
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[serde(from = "StoredChargeState", into = "StoredChargeState")]
 pub enum ChargeState {
-    /// The ledger has not yet said whether the job was leased.
-    Refundable,
+    /// The ledger has not yet said whether the job was leased. With the tag that all of its requests had, if any.
+    Refundable(Option<RequestTag>),
     /// Only time restores the unit.
     Final,
     /// The ledger has proved that no contribution opened a verdict.
     Refunded,
     /// Counts this many queries: an imported level, or 0 if the job's unit is counted elsewhere.
     Carried(f64),
+}
+
+/// The order of the variants is the stored format.
+#[derive(Serialize, Deserialize)]
+enum StoredChargeState {
+    Refundable,
+    Final,
+    Refunded,
+    Carried(f64),
+    RefundableRequest(RequestTag),
+}
+
+impl From<ChargeState> for StoredChargeState {
+    fn from(state: ChargeState) -> Self {
+        match state {
+            ChargeState::Refundable(tag) => tag.map_or(Self::Refundable, Self::RefundableRequest),
+            ChargeState::Final => Self::Final,
+            ChargeState::Refunded => Self::Refunded,
+            ChargeState::Carried(count) => Self::Carried(count),
+        }
+    }
+}
+
+impl From<StoredChargeState> for ChargeState {
+    fn from(state: StoredChargeState) -> Self {
+        match state {
+            StoredChargeState::Refundable => Self::Refundable(None),
+            StoredChargeState::RefundableRequest(tag) => Self::Refundable(Some(tag)),
+            StoredChargeState::Final => Self::Final,
+            StoredChargeState::Refunded => Self::Refunded,
+            StoredChargeState::Carried(count) => Self::Carried(count),
+        }
+    }
 }
 
 /// One agent's contributions to one attempt of a job. Only that agent adds deadlines; any agent can settle it.
@@ -65,6 +99,10 @@ impl Charge {
             since: self.since.add_ms(first_ms),
             last_deadline: self.since.add_ms(last_ms),
             attempt: self.attempt,
+            request_tag: match self.state {
+                ChargeState::Refundable(tag) => tag,
+                _ => None,
+            },
         })
     }
 
@@ -132,7 +170,7 @@ impl Charge {
 
     fn add_to_level(&self, level: Level, capacity: Capacity) -> Level {
         let query_count = match self.state {
-            ChargeState::Refundable | ChargeState::Final => self.cost.count_units(),
+            ChargeState::Refundable(_) | ChargeState::Final => self.cost.count_units(),
             ChargeState::Carried(count) if count > 0.0 => count,
             ChargeState::Carried(_) | ChargeState::Refunded => return level,
         };
@@ -147,6 +185,8 @@ impl Charge {
 pub struct JobRequest {
     /// An ID under which the shard admits at most one job.
     pub job_id: JobId,
+    /// Tells the request from a conflicting one with the same `job_id`.
+    pub request_tag: RequestTag,
     /// The job's deadline, in ledger time.
     pub deadline: Timestamp,
     /// The job's earlier leases that may have opened a verdict.
@@ -336,7 +376,7 @@ impl Bucket {
             unit_deadline: request.deadline,
             attempt: request.attempt,
             recovery_id: Some(request.recovery_id),
-            state: ChargeState::Refundable,
+            state: ChargeState::Refundable(Some(request.request_tag)),
             cost,
             ..Charge::build_carried(sequence, limits.agent_index, floor, 0.0)
         };
@@ -365,6 +405,9 @@ impl Bucket {
             }
         }
         charge.add_deadline(request.deadline);
+        if let ChargeState::Refundable(tag) = &mut charge.state {
+            tag.take_if(|tag| *tag != request.request_tag);
+        }
         // A new deadline is a new chance of the job's one verdict, so its unit moves to the present.
         if covering_charge
             .is_some_and(|other| other.has_unit() && !other.has_deadline(request.deadline))
@@ -387,7 +430,7 @@ impl Bucket {
         (self
             .charges
             .iter()
-            .filter(|charge| charge.state == ChargeState::Refundable)
+            .filter(|charge| matches!(charge.state, ChargeState::Refundable(_)))
             .cloned())
         .collect()
     }

@@ -149,7 +149,8 @@ impl<S: Table> Journal<S> {
     pub fn compute_retry_delay(&mut self, keys: &[BudgetKeys]) -> Result<Option<u32>> {
         let mut delay_seconds = Some(0);
         for keys in keys {
-            let seconds = self.get_budgets().compute_retry_delay(keys)?;
+            let may_lack_charges = self.siblings.has_unresponsive_sibling();
+            let seconds = (self.get_budgets()).compute_retry_delay(keys, may_lack_charges)?;
             delay_seconds = delay_seconds
                 .zip(seconds)
                 .map(|(left, right)| left.max(right));
@@ -196,10 +197,19 @@ impl<S: Table> Journal<S> {
         }
     }
 
-    /// Applies a topology in which the bank has `agent_count` agents, and the ledger has `shards`.
-    pub fn set_topology(&mut self, agent_count: u8, shards: impl IntoIterator<Item = ShardId>) {
-        self.limits.agent_count = self.limits.agent_count.max(agent_count);
-        self.siblings.add_siblings(self.limits, self.sequence);
+    /// Shares the budgets among the bank's first `agent_count` agents. One that is added to a running journal
+    /// contributes only after an exchange with it, so it needs no share before its first message.
+    pub(super) fn share_budgets(&mut self, agent_count: u8) {
+        if agent_count > self.limits.agent_count {
+            self.limits.agent_count = agent_count;
+            self.siblings.add_siblings(self.limits, self.sequence);
+            self.state.set_started_agent_count(agent_count);
+            self.has_state_changed = true;
+        }
+    }
+
+    /// Adds `shards` to those whose registers arbitrate between the bank's agents.
+    pub fn add_shards(&mut self, shards: impl IntoIterator<Item = ShardId>) {
         (shards.into_iter()).for_each(|shard| self.siblings.add_shard(shard));
     }
 
@@ -251,7 +261,7 @@ impl<S: Table> Journal<S> {
     }
 
     /// Returns the write that the register of `shard` needs, if any. With `records_sequence`, a new sequence
-    /// number suffices. Only one request for each shard may be in progress.
+    /// number suffices. A sole agent has a row too, which shows an outdated journal. Only one request for each shard may be in progress.
     pub fn plan_register_write(
         &mut self,
         shard: ShardId,
@@ -277,8 +287,10 @@ impl<S: Table> Journal<S> {
 
     /// Records the `register` that `shard` had after the last planned write.
     pub fn record_register(&mut self, shard: ShardId, register: SiblingRegister) {
+        self.share_budgets(register.rows.keys().last().map_or(0, |index| index + 1));
         if self.siblings.record_register(shard, register) {
-            tracing::warn!(%shard, "the journal is older than the shard's register shows");
+            tracing::error!(%shard, "the journal is older than the shard's register shows, so it lacks audit lines and any charges that no sibling has");
+            self.staged_requests.push(Record::Rollback);
             self.state.pending_floor.get_or_insert_default();
             self.has_state_changed = true;
         }

@@ -107,7 +107,7 @@ impl Journal {
             };
             let records = frame.records.into_iter().flat_map(|record| match record {
                 Record::Budgets(records) => records,
-                Record::Requests(..) | Record::State(_) => Vec::new(),
+                Record::Requests(..) | Record::State(_) | Record::Rollback => Vec::new(),
             });
             for (index, record) in records.enumerate().skip(std::mem::take(&mut skipped_count)) {
                 if charge_count >= MAX_PAGE_CHARGE_COUNT {
@@ -163,6 +163,7 @@ impl Journal {
 
     /// Returns whether this journal now has all that the sender had.
     fn apply_message(&mut self, sibling_index: u8, mut message: ExchangeMessage) -> Result<bool> {
+        self.share_budgets(sibling_index + 1);
         // The message's delay makes its charges younger, never older.
         let offset_ms = self.clock.time.0.wrapping_sub(message.time.0) as i64;
         message.floor.shift_time(offset_ms);

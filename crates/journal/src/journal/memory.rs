@@ -53,7 +53,7 @@ impl MemoryJournal {
             .into_iter()
             .flat_map(|record| match record {
                 Record::Requests(_, rows) => rows,
-                Record::Budgets(_) | Record::State(_) => Vec::new(),
+                Record::Budgets(_) | Record::State(_) | Record::Rollback => Vec::new(),
             });
         rows.collect()
     }

@@ -164,27 +164,7 @@ fn retention_keeps_budgets_and_the_newest_dates_across_clock_steps() {
     );
 }
 
-/// Returns the name and the content of each file of a journal that has been stopped once, and has then crashed.
-fn build_golden_files() -> String {
-    let mut agent = TestAgent::start();
-    for borrower in [1, 3] {
-        agent.charge_query(build_query(borrower, 1)).unwrap();
-    }
-    agent.stop();
-    agent.restart();
-    let charges = agent.get_journal().list_refundable_charges(&build_key(3));
-    agent.refund_charge(3, &charges.unwrap()[0]);
-    for borrower in [1, 2] {
-        agent.charge_query(build_query(borrower, 2)).unwrap();
-    }
-    let lines = agent.create_backup().into_iter().map(|(path, content)| {
-        let name = path.strip_prefix(&agent.directory).unwrap();
-        format!("{} {}\n", name.display(), hex::encode(content))
-    });
-    lines.collect()
-}
-
-/// The first version of each file. Once it is released, a change of the format needs a new version, and a reader for these.
+/// The files of a journal of 28eb9ef9 that has been stopped once, and has then crashed.
 #[test]
 fn files_of_version_1_open_with_their_budgets_and_lines() {
     let mut agent = TestAgent::create();
@@ -193,9 +173,6 @@ fn files_of_version_1_open_with_their_budgets_and_lines() {
         (agent.get_path(name), hex::decode(content).unwrap())
     };
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/journal/version-1.txt");
-    if std::env::var_os("BULWARK_UPDATE_GOLDEN").is_some() {
-        fs::write(path, build_golden_files()).unwrap();
-    }
     let backup = Vec::from_iter(fs::read_to_string(path).unwrap().lines().map(parse_line));
     for has_index in [true, false] {
         agent.restore_backup(&backup);

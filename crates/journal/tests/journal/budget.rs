@@ -186,6 +186,26 @@ fn charge_covers_no_deadline_between_those_of_its_contributions() {
 }
 
 #[test]
+fn charge_names_its_request_until_it_pays_for_a_conflicting_one() {
+    let mut agent = TestAgent::start();
+    let [tag, other_tag] = [1, 2].map(|number| build_digest(number).into());
+    for (request_tag, expected_tag) in [
+        (tag, Some(tag)),
+        (tag, Some(tag)),
+        (other_tag, None),
+        (tag, None),
+    ] {
+        let mut query = build_query(1, 1);
+        query.request.request_tag = request_tag;
+        agent.charge_query(query).unwrap();
+        agent.restart();
+        let charges = agent.get_journal().list_refundable_charges(&build_key(1));
+        let span = charges.unwrap()[0].list_spans().next().unwrap();
+        assert_eq!(span.request_tag, expected_tag);
+    }
+}
+
+#[test]
 fn refunds_leave_the_level_of_the_leased_jobs_alone() {
     for seed in 0..200 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

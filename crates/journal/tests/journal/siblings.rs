@@ -44,13 +44,20 @@ impl TestBank {
     }
 
     pub fn install_topology(&mut self, index: usize) {
-        let (agent_count, shards) = (
-            self.agents.len() as u8,
-            (0..self.registers.len() as u16).map(ShardId),
-        );
-        self.agents[index]
-            .get_journal()
-            .set_topology(agent_count, shards);
+        let shards = (0..self.registers.len() as u16).map(ShardId);
+        self.agents[index].get_journal().add_shards(shards);
+    }
+
+    /// Adds a stopped agent to the topology.
+    pub fn add_agent(&mut self) {
+        let (mut agent, index) = (TestAgent::create(), self.agents.len() as u8);
+        agent.settings = self.agents[0].settings;
+        (
+            agent.settings.limits.agent_index,
+            agent.settings.is_added_agent,
+        ) = (index, true);
+        self.agents.push(agent);
+        (self.agents.iter_mut()).for_each(|agent| agent.settings.limits.agent_count = index + 1);
     }
 
     pub fn restart_agent(&mut self, index: usize) {
@@ -131,8 +138,9 @@ impl TestBank {
 
     /// Returns whether the agent with `index` contributes.
     fn request_contribution(&mut self, index: usize, query: Query) -> bool {
-        let Ok(Some(ticket)) = self.agents[index].charge_query(query.clone()) else {
-            return false;
+        let ticket = match self.agents[index].charge_query(query.clone()) {
+            Ok(Some(ticket)) => ticket,
+            result => return result.is_ok(),
         };
         for _ in 0..4 {
             if self.agents[index]
@@ -305,6 +313,25 @@ fn fenced_emptied_outdated_or_damaged_agent_catches_up_before_it_contributes() {
 }
 
 #[test]
+fn export_names_the_lines_that_an_emptied_or_outdated_directory_lacks() {
+    for (agent_count, is_emptied) in [(1, true), (1, false), (2, true), (2, false)] {
+        let mut bank = TestBank::start(agent_count, 1, 3);
+        let mut backup = bank.agents[0].create_backup();
+        backup.retain(|_| !is_emptied);
+        assert_eq!(bank.exhaust_budget(0, 1), 3);
+        for expected_gap_count in [0, 1] {
+            bank.settle();
+            if expected_gap_count > 0 {
+                bank.agents[0].restore_backup(&backup);
+            }
+            bank.restart_agent(0);
+            bank.settle();
+            assert_eq!(bank.agents[0].export_lines().1.len(), expected_gap_count);
+        }
+    }
+}
+
+#[test]
 fn loss_of_charges_that_no_sibling_had_exhausts_the_budgets_of_all_agents() {
     let mut bank = TestBank::start(2, 1, 3);
     bank.agents[1].journal = None;
@@ -375,6 +402,54 @@ fn added_agent_gets_every_budget_in_pages() {
     bank.settle();
     bank.agents[0].journal = None;
     assert!((0..BORROWER_COUNT).all(|borrower| bank.exhaust_budget(1, borrower) == 1));
+}
+
+#[test]
+fn added_agent_takes_no_share_and_needs_no_shard_before_its_first_start() {
+    for (agent_count, running_shard_count) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+        let mut bank = TestBank::start(agent_count, 2, 3);
+        bank.add_agent();
+        bank.running_shard_count = running_shard_count;
+        bank.restart_agent(0);
+        bank.settle();
+        assert_eq!(bank.exhaust_budget(0, 1), 3);
+        let added = usize::from(agent_count);
+        bank.running_shard_count = 2;
+        bank.restart_agent(added);
+        bank.settle();
+        assert_eq!(
+            [1, 2].map(|borrower| bank.exhaust_budget(added, borrower)),
+            [0, 3]
+        );
+        assert_eq!(bank.exhaust_budget(0, 2), 0);
+    }
+}
+
+#[test]
+fn restore_from_before_an_added_agent_restores_none_of_its_queries() {
+    for is_journal_restored in [false, true] {
+        let mut bank = TestBank::start(1, 1, 3);
+        let backup = bank.agents[0].create_backup();
+        bank.add_agent();
+        bank.restart_agent(1);
+        bank.settle();
+        bank.agents[0].journal = None;
+        assert_eq!(bank.exhaust_budget(1, 1), 3);
+        bank.agents[1].journal = None;
+        match is_journal_restored {
+            true => bank.agents[0].restore_backup(&backup),
+            false => bank.registers[0] = SiblingRegister::default(),
+        }
+        bank.restart_agent(0);
+        bank.settle();
+        assert_eq!(bank.exhaust_budget(0, 1), 0);
+        bank.restart_agent(1);
+        bank.settle();
+        assert_eq!(
+            [1, 2].map(|borrower| bank.exhaust_budget(0, borrower)),
+            [0, 3]
+        );
+    }
 }
 
 #[test]
@@ -454,6 +529,8 @@ fn fenced_agent_keeps_its_share_of_other_budgets_while_its_sibling_is_down() {
     bank.restart_agent(0);
     bank.settle();
     assert_eq!(bank.exhaust_budget(0, 1), 0);
+    let delay = (bank.agents[0].get_journal()).compute_retry_delay(&[build_query(1, 0).keys]);
+    assert_eq!(delay.unwrap(), Some((UNIT_MS / 1000) as u32));
     assert!(
         bank.exhaust_budget(0, 2) > 0,
         "the fenced agent refuses a borrower with an unused budget"

@@ -55,6 +55,7 @@ pub fn build_query(borrower: u32, job: u32) -> Query {
             ..BudgetKeys::default()
         },
         request: JobRequest {
+            request_tag: Digest::default().into(),
             job_id: build_job_id(job),
             deadline: LEDGER_TIME.add_ms(3000),
             since: LEDGER_TIME,

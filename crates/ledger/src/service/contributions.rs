@@ -95,6 +95,7 @@ impl Ledger {
         let job_id = span.job_id;
         let is_in_span = |record: &JobRecord| {
             (span.since..=span.last_deadline).contains(&record.header.deadline)
+                && (span.request_tag).is_none_or(|tag| tag == record.header.request_digest.into())
         };
         let usage = match self.look_up_job(JobKey { bank, job_id }).await? {
             Lookup::Terminal(entry) if is_in_span(&entry.record) => {

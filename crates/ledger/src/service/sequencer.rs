@@ -314,7 +314,14 @@ impl<'a> Leadership<'a> {
             return;
         };
         for (responder, is_same_request) in requests.repeats {
-            let is_shared = is_same_request && matches!(outcome, CheckOutcome::Refused(_));
+            let is_shared = is_same_request
+                && match &outcome {
+                    // Only the first request's salt opens its retry delay.
+                    CheckOutcome::Refused(RowError::Contributor(_, failure)) => {
+                        failure.retry_delay.is_none()
+                    }
+                    outcome => matches!(outcome, CheckOutcome::Refused(_)),
+                };
             drop(responder.send(if is_shared {
                 outcome.clone()
             } else {

@@ -210,6 +210,7 @@ async fn unit_is_not_refunded_while_its_lease_can_commit() {
             since: submission.header.deadline.subtract_ms(500),
             last_deadline: submission.header.deadline,
             attempt: 0,
+            request_tag: None,
         };
         let early_answer = run_before_commit(client, submission, async |_| {
             timeout(

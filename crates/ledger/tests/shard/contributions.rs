@@ -25,6 +25,7 @@ fn build_span(number: u64, since: Timestamp, last_deadline: Timestamp) -> Contri
         since,
         last_deadline,
         attempt: 0,
+        request_tag: None,
     }
 }
 
@@ -75,6 +76,7 @@ async fn submit_leased_job(client: &Client, number: u64) -> ContributionSpan {
     let header = client.submit_job(number, TIMEOUT_MS).await.header;
     ContributionSpan {
         job_id: header.get_submission_id(),
+        request_tag: Some(header.request_digest.into()),
         ..build_span(number, since, header.deadline)
     }
 }
@@ -96,7 +98,10 @@ async fn contribution_is_unused_only_after_its_deadline_and_without_a_lease() {
         last_deadline: leased.last_deadline.add_ms(2),
         ..leased
     };
+    let mut other_request = leased;
+    other_request.request_tag.as_mut().unwrap().0[0] ^= 1;
     for (bank, span, expected) in [
+        (CONTRIBUTOR, other_request, Unused),
         (CONTRIBUTOR, leased, PossiblyUsed),
         (CONTRIBUTOR, absent, Unused),
         (CONTRIBUTOR, later_retry, Unused),

@@ -341,6 +341,7 @@ impl Desk<'_> {
                 since: header.deadline.subtract_ms(DEFAULT_TIMEOUT_MS),
                 last_deadline: header.deadline,
                 attempt: 0,
+                request_tag: None,
             }],
         };
         let contributor = agent.clone_as_bank(header.contributors[0]);

@@ -264,7 +264,7 @@ impl Journal {
                         charge.span_ms,
                     )],
                     state: match charge.state {
-                        ChargeStateV2::Refundable => ChargeState::Refundable,
+                        ChargeStateV2::Refundable => ChargeState::Refundable(None),
                         ChargeStateV2::Final => ChargeState::Final,
                         ChargeStateV2::InBase => ChargeState::Carried(0.0),
                     },
