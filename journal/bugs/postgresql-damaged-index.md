@@ -8,7 +8,7 @@ KW6, a known limit, from an independent model tester's list.
 
 **Fix.** The log tells them apart. A `loan_id` that was written and not removed must be in its table, so each read looks it up there, and a miss causes a snapshot.
 
-**Test.** `changes::loan_that_a_damaged_index_lacks_counts_at_once`. `changes::periodic_snapshot_corrects_what_a_damaged_index_hides` now has a partial index.
+**Test.** `changes::loan_that_a_damaged_index_lacks_counts_at_once`. `changes::periodic_snapshot_corrects_what_a_damaged_index_hides` now has a partial index. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** One more index lookup for each changed loan. Until `REINDEX`, each change of such a loan is a reload.
 

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** In the mode `follow` a working setup lists its primary, so a listed host that is silent counts as the former one. With snapshots alone, a list of standbys is ordinary, and the promotion can be a drill, so the manual step stays.
 
-**Test.** `failover::agent_that_first_starts_without_the_primary_follows_the_promoted_standby`.
+**Test.** `failover::agent_that_first_starts_without_the_primary_follows_the_promoted_standby`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ SOURCE5, found by an independent model tester.
 
 **Fix.** Each `SET` clause must be of a known setting, and `TimeZone` is known only if the relation does not read the date ([the design](../postgresql-recognized-objects.md)).
 
-**Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, `keys::view_that_changes_without_a_write_is_not_followed`.
+**Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, `keys::view_that_changes_without_a_write_is_not_followed`. The seeded test failed at this step with only this fix reverted.
 
 **Cost.** Such a bank sets the time zone for the agent's role instead.

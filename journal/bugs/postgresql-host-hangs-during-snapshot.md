@@ -8,6 +8,6 @@ SOURCE15, found by an independent model tester.
 
 **Fix.** A load leaves a host as soon as only others are healthy. While none is, it goes on, since a busy server can miss a health check. The delay after a failure applies only to the hosts that were tried.
 
-**Test.** `failover::host_that_hangs_during_a_snapshot_is_left_for_the_promoted_one`.
+**Test.** `failover::host_that_hangs_during_a_snapshot_is_left_for_the_promoted_one`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** A standby that misses one health check during a snapshot loses that snapshot to the next host.

@@ -8,6 +8,6 @@ SOURCE21, found by an independent model tester.
 
 **Fix.** A standby or a copy is skipped if its book is older than the one in use, or no newer once the ledger has refused that. Its replay time usually shows this before the copy.
 
-**Test.** `snapshots::lagging_standby_displaces_no_newer_book`.
+**Test.** `snapshots::lagging_standby_displaces_no_newer_book`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** After a snapshot of the primary with `now()`, the standby is used again only once it has replayed a later commit.

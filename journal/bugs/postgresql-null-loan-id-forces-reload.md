@@ -8,6 +8,6 @@ SOURCE18, found by an independent model tester.
 
 **Fix.** It is logged as what it is. The read then asks whether the relation has a row without a `loan_id`, and only such a row discards the book. That also holds for a join that leads to one.
 
-**Test.** `keys::row_without_a_loan_id_outside_the_view_needs_no_snapshot`.
+**Test.** `keys::row_without_a_loan_id_outside_the_view_needs_no_snapshot`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** One more lookup in a read that has such a change.

@@ -8,6 +8,6 @@ SOURCE12 (KW4), found by an independent model tester.
 
 **Fix.** The column is traced through views, subqueries, functions and expressions. The text of a number counts as numeric until `lpad`, a prefix or a format with zeros pads it.
 
-**Test.** `contract::numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower`.
+**Test.** `contract::numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** None under schemes without such pairs. A job that stores the unpadded text in a table is still not visible.

@@ -8,6 +8,6 @@ SOURCE16, found by an independent model tester.
 
 **Fix.** Indexes stay off unless that plan costs over 50 scans of its tables, or a function has a query that the plan does not show. The collation versions of the indexes are then checked in both modes.
 
-**Test.** `plans::snapshot_does_not_scan_a_table_for_each_loan` counts the rows that the server reads.
+**Test.** `plans::snapshot_does_not_scan_a_table_for_each_loan` counts the rows that the server reads. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** A snapshot of such a view does not correct what a damaged index hides.

@@ -8,6 +8,6 @@ SOURCE25, found by an independent model tester.
 
 **Fix.** The script takes the role of the first installation's owner. A role that cannot do so gets an error, and changes nothing.
 
-**Test.** `installation::superuser_can_run_the_owners_script_again`.
+**Test.** `installation::superuser_can_run_the_owners_script_again`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** To give the change log another owner, drop its schema first.

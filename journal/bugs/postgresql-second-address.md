@@ -8,6 +8,6 @@ SOURCE23, found by an independent model tester.
 
 **Fix.** The health check resolves the name in the background. A connection tries the last address that answered, and after 300 ms all others.
 
-**Test.** `hosts::tests::silent_first_address_fails_no_health_check`.
+**Test.** `hosts::tests::silent_first_address_fails_no_health_check`. It uses the new code, so only the reproduction script was seen to fail.
 
 **Cost.** While a lookup is slow, connections use the previous addresses, for at most 10 s.

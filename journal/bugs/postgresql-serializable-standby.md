@@ -8,6 +8,6 @@ SOURCE24, found by an independent model tester.
 
 **Fix.** Every transaction states its isolation level. For the same reason it sets `idle_in_transaction_session_timeout`, and a snapshot lifts `transaction_timeout`.
 
-**Test.** `snapshots::serializable_default_does_not_bar_a_standby`, `connections::timeouts_of_the_role_end_no_snapshot`.
+**Test.** `snapshots::serializable_default_does_not_bar_a_standby`, `connections::timeouts_of_the_role_end_no_snapshot`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** One more round trip in a snapshot.

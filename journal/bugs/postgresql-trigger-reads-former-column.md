@@ -8,6 +8,6 @@ SOURCE2, found by an independent model tester.
 
 **Fix.** The trigger reads each column by name, which is resolved for each row. A `regclass` constant makes the plan depend on the table, so a new type costs no snapshots either. The fingerprint has each used column's `xmin`, which shows a swap that was undone.
 
-**Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, `migrations::new_type_of_a_key_costs_an_open_session_no_further_snapshots`.
+**Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, `migrations::new_type_of_a_key_costs_an_open_session_no_further_snapshots`. The seeded test failed at this step with only this fix reverted.
 
 **Cost.** The change log has format 3, and must be installed again. Any DDL on a used column, such as `SET NOT NULL`, causes one reload. With all changes of that format, an update of 41,000 rows took 62 to 66 µs a row instead of 38 to 58, in three alternating runs on one busy core.

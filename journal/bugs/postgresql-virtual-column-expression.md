@@ -8,6 +8,6 @@ SOURCE6, found by an independent model tester.
 
 **Fix.** The expression of each virtual column that the relation can read is inspected like a view, and its `pg_attrdef` row is in the fingerprint, also for partitions.
 
-**Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, which has that step only on version 18.
+**Test.** `migrations::book_equals_its_view_after_random_migrations_and_writes`, which has that step only on version 18. With the seed 1, it failed at that step once the column's `xmin` and `pg_attrdef` row were both removed from the fingerprint.
 
 **Cost.** One more catalog lookup in each read for each such column.

@@ -266,12 +266,10 @@ fn new_type_of_a_key_costs_an_open_session_no_further_snapshots() {
         define_views("(SELECT id::bigint, borrower, balance, payment FROM loans) l")
     ));
     source.assert_balance(APPLICANT, NEW_DEBT);
+    let snapshot_count = count_snapshots(&server);
     session.run_sql("UPDATE loans SET balance = 1 WHERE id = 4");
     source.assert_balance(APPLICANT, 1);
-    assert_eq!(
-        server.run_sql("SELECT bool_and(key_number > 0) FROM bulwark.loan_changes"),
-        "t"
-    );
+    assert_eq!(count_snapshots(&server), snapshot_count);
 }
 
 #[test]
