@@ -16,7 +16,12 @@ is backed up nine times and recovered up to three times, from any backup that th
 | The existing job checker learns what a recovery announced | A second checker would have lost the verdict, deadline and fee checks. A job decided before the announced time must be unchanged, and one seen before it must keep its key. |
 | One group in each shard | A seed still takes about 5 CPU-seconds, and its profile is flat. |
 
-It runs no retention, forked record, witness or adoption. Tests on real processes cover those.
+It runs no forked record or adoption. Tests on real processes cover those.
+
+`--retention` runs the same with a retention of 1 s, and then two directed phases. Random faults would hardly ever interrupt a transfer, then a replay, and then elect that replica.
+The network shortens the pages of a transfer to eight entries, since a run has too few jobs for a second page. A first version found nothing of that: with random snapshot intervals no leader still had the log,
+and one replication request then carried both jobs of a key. With the fixes reverted, 9 of 9 seeds found [the deleted import](bugs/removal-deletes-job-with-undelivered-callback.md), and 3 of 3
+[the forgotten key](bugs/interrupted-catch-up-forgets-a-key.md). It is a mode of its own, so the seeds of `--mixed` are unchanged. A seed takes about 25 CPU-seconds in a test build.
 
 ## What it found
 

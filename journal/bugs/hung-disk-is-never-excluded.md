@@ -10,6 +10,6 @@ STALL4. Found by an independent model tester.
 only if it is the only absent one, and after a commit without it. The end of the write makes it present, so a slow disk that completes its writes keeps its vote.
 The leader does not judge by the matched index, since a follower in a long snapshot transfer acknowledges nothing, and an exclusion would end its transfer.
 
-**Tests.** `a_replica_with_a_hung_disk_is_excluded_and_four_resume_without_it`, `a_replica_with_a_slow_disk_is_not_excluded`.
+**Tests.** `a_replica_with_a_hung_disk_is_excluded_and_four_resume_without_it`, `a_replica_with_a_slow_disk_is_not_excluded`. The first failed without the fix.
 
 **Cost.** One byte in each peer message. The exclusion comes 3.5 s after the write began; two restarts before that still wait for the disk.

@@ -8,6 +8,6 @@ LEDGER18. Found by an independent model tester.
 
 **Fix.** A log with the rules of version 6 or later was written after an identity, so the file's absence is damage. The replica sets its files aside, and a backup refuses them.
 
-**Test.** `a_replica_that_has_lost_its_identity_file_rebuilds_itself`.
+**Test.** `a_replica_that_has_lost_its_identity_file_rebuilds_itself`. It was not run without the fix.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ The state applies both rules, since a redelivery can be logged between the leade
 
 A redelivery now also replaces the job's pending one. Before, each request added a row to the replicated state while a webhook was down.
 
-**Tests.** `imported_job_is_retained_until_its_imported_callback_is_delivered`, `imported_job_is_retained_by_one_pending_redelivery`.
+**Tests.** `imported_job_is_retained_until_its_imported_callback_is_delivered`, `imported_job_is_retained_by_one_pending_redelivery` and the simulator's `--retention`. All failed without the fix.
 
 **Cost.** One undelivered imported callback keeps all imported jobs of its bank. A redelivery scans the bank's pending redeliveries.

@@ -11,6 +11,7 @@ mod batch_network;
 mod data_directory;
 mod epoch;
 mod epoch_end;
+mod export_source;
 mod format;
 mod live_copy;
 mod machine;
@@ -31,6 +32,7 @@ pub use backup::{consent_to_recovery, create_backup, inspect_backup, restore_bac
 pub use batch_network::BatchNetwork;
 pub use data_directory::{Inspection, RELEASED_RESTORE_MARKER, inspect_replica};
 pub use epoch::{EpochError, ShardEpochs};
+pub use export_source::ExportSource;
 pub use format::FormatError;
 pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};

@@ -99,8 +99,9 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
         client_runtime,
     );
     let (heir, network) = (ledger.clone(), context.network.clone());
+    let connect = move |source| bulwark_transport::LedgerClient::new(network.clone(), source);
     clients.spawn_on(
-        async move { match heir.import_shards_forever(&network).await {} },
+        async move { match heir.import_shards_forever(connect).await {} },
         client_runtime,
     );
     let mut requests = JoinSet::new();

@@ -19,12 +19,14 @@ use bulwark_types::{
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicyId},
     subject::JobSubject,
     time::Timestamp,
+    wire,
 };
 use bytes::Bytes;
 
 pub use self::batches::{LENDER_COUNT, build_completion, build_row};
 use crate::{
     command::{Command, CommandResult, LoggedReport, NewJob, Submission},
+    peer::{PEER_REQUEST_TAG, PeerRequest, PeerResponse},
     state::{Event, JobKey, LedgerState, LoggedJob},
     store::TerminalEntry,
 };
@@ -342,4 +344,18 @@ impl TestLog {
 pub fn wrap_report(group: GroupId, report: impl Into<LoggedReport>) -> Command {
     let (worker, report) = (WorkerId { group, member: 0 }, report.into());
     Command::Report { worker, report }
+}
+
+/// Returns whether `request`, of one replica to another, fetches terminal entries.
+pub fn is_fetch_request(request: &[u8]) -> bool {
+    matches!(request, [PEER_REQUEST_TAG, body @ ..] if matches!(wire::decode(body), Ok(PeerRequest::FetchEntries(_))))
+}
+
+/// Returns the `response` to a fetch as a peer with pages of `max_count` entries would send it.
+pub fn shorten_fetched_page(response: &[u8], max_count: usize) -> Bytes {
+    let mut response = wire::decode(response).expect("a replica's response decodes");
+    if let PeerResponse::Entries(entries) = &mut response {
+        entries.truncate(max_count);
+    }
+    wire::encode(&response)
 }

@@ -1,6 +1,10 @@
 //! Model agents: they submit and read jobs, and receive callbacks.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{
@@ -275,10 +279,13 @@ impl Agent {
             if let Some(BankResponse::Callbacks(CallbackPage { mut callbacks, .. })) =
                 self.request(poll).await
                 && !callbacks.is_empty()
+                && !world.are_webhooks_down.load(Ordering::Relaxed)
             {
                 callbacks.retain(|_| world.random.draw_bool(0.9));
                 for (_, record) in &callbacks {
-                    world.jobs.lock().observe_callback(self.bank, record);
+                    let shard = world.topology.get_job_shard(record.header.job_id);
+                    let source = (world.source_world.get()).filter(|source| source.shard == shard);
+                    (source.unwrap_or(world).jobs.lock()).observe_callback(self.bank, record);
                 }
                 callbacks.retain(|_| world.random.draw_bool(0.9));
                 let ids = callbacks.into_iter().map(|(id, _)| id).collect();
@@ -294,7 +301,9 @@ impl Agent {
         else {
             return 0;
         };
-        for &(group, key) in &keys {
+        // An heir lists its own groups first, and every simulated shard numbers its groups from 0.
+        let keys = BTreeMap::from_iter(keys.into_iter().rev());
+        for (&group, &key) in &keys {
             self.client.world.jobs.lock().observe_group_key(group, key);
         }
         keys.len()

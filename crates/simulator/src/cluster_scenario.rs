@@ -6,6 +6,7 @@
 mod authority;
 mod desks;
 mod recovery;
+mod retention;
 
 use std::{
     collections::BTreeMap,
@@ -44,6 +45,8 @@ pub enum Changes {
     Growth,
     /// Slots move in any direction, members join and leave, policy versions come into force, and shards recover.
     Mixed,
+    /// The same under retention. Then keys are reused, a replica's catch-up is interrupted, and a shard is retired.
+    Retention,
 }
 
 struct Cluster {
@@ -75,7 +78,7 @@ pub fn run_cluster_seed(seed: u64, changes: Changes) -> Summary {
         let random = Random::new(seed);
         let (size, fault_phase_ms) = match changes {
             Changes::Growth => (random.pick_from(&[(10, 2), (15, 3)]), 6000),
-            Changes::Mixed => ((7, 1), 12_000),
+            Changes::Mixed | Changes::Retention => ((7, 1), 12_000),
         };
         let create_world =
             |shard| World::with_size(random.lock_rng().random(), ShardId(shard), Some(size));
@@ -93,6 +96,9 @@ pub fn run_cluster_seed(seed: u64, changes: Changes) -> Summary {
             barrier: Barrier::new(usize::from(SHARD_COUNT) + 1),
             random,
         });
+        if changes == Changes::Retention {
+            cluster.enable_retention();
+        }
         let clients = cluster.clone().run_clients();
         cluster.worlds[0].scheduler.spawn_task(None, clients);
         let shards = (cluster.worlds.iter())
@@ -123,7 +129,7 @@ impl Cluster {
         (world.scheduler).spawn_task(None, self.clone().poll_shard(world.clone()));
         match self.is_tolerated {
             true => injector.inject_tolerated_faults(self.fault_phase_ms).await,
-            false if self.changes == Changes::Mixed => {
+            false if self.changes != Changes::Growth => {
                 Operators::new(&self, &world)
                     .inject_faults(self.fault_phase_ms)
                     .await
@@ -156,11 +162,16 @@ impl Cluster {
             )
         };
         self.barrier.wait().await;
-        let key_ids = draw_keys(KEY_COUNT);
+        let mut key_ids = draw_keys(KEY_COUNT);
         let load = join_all(key_ids.iter().map(submit_three_times));
         join(load, self.publish_changes()).await;
         self.barrier.wait().await;
 
+        if self.changes == Changes::Retention {
+            let reused_ids = draw_keys(KEY_COUNT / 3);
+            (self.reuse_keys_during_catch_ups(&reused_ids, &draw_keys(KEY_COUNT * 3 / 2))).await;
+            key_ids.extend(reused_ids);
+        }
         sleep_ms(DEFAULT_TIMEOUT_MS).await;
         self.is_healthy.store(true, Ordering::Relaxed);
         let key_ids = [draw_keys(KEY_COUNT / 2), key_ids].concat();
@@ -168,6 +179,9 @@ impl Cluster {
         join_all(retries.map(|(index, &key_id)| submit_later(key_id, 20 * index))).await;
         sleep_ms(DEFAULT_TIMEOUT_MS).await;
         join_all(key_ids.iter().map(|&key_id| self.check_key(key_id))).await;
+        if self.changes == Changes::Retention {
+            self.check_import_of_undelivered_jobs().await;
+        }
         self.barrier.wait().await;
     }
 }

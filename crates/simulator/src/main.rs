@@ -53,6 +53,9 @@ struct Arguments {
     /// Mix recoveries, slot moves, membership changes, policy rollouts and outdated records in three shards.
     #[arg(long, group = "scenario")]
     mixed: bool,
+    /// Like --mixed, with retention, reused keys, interrupted catch-ups and the import of a retired shard.
+    #[arg(long, group = "scenario")]
+    retention: bool,
     /// Print the latencies of a shard of this many groups that loses its leader and coordinators at the peak.
     #[arg(long, value_name = "GROUPS", value_parser = clap::value_parser!(u16).range(2..=20), group = "scenario")]
     failover: Option<u16>,
@@ -82,6 +85,9 @@ fn run_scenario(arguments: Arguments, seed: u64) -> Summary {
         }
         Arguments { growth: true, .. } => run_cluster_seed(seed, Changes::Growth),
         Arguments { mixed: true, .. } => run_cluster_seed(seed, Changes::Mixed),
+        Arguments {
+            retention: true, ..
+        } => run_cluster_seed(seed, Changes::Retention),
         Arguments {
             failover: Some(group_count),
             ..

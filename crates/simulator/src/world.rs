@@ -11,7 +11,11 @@ pub mod replicas;
 pub mod workers;
 pub mod workload;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock, atomic::AtomicBool},
+};
 
 use bulwark_sealing::testing::TestCluster;
 use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
@@ -76,6 +80,10 @@ pub struct World {
     pub table_id_expiries: Mutex<BTreeMap<GroupId, Timestamp>>,
     pub jobs: Mutex<JobChecker>,
     pub leases: Mutex<LeaseChecker>,
+    /// Whether the banks take no callbacks.
+    pub are_webhooks_down: AtomicBool,
+    /// The shard that this one imports, once the record has retired it.
+    pub source_world: OnceLock<Arc<World>>,
     pub started_at: Instant,
     /// Whether messages are corrupted, so that no promise holds.
     pub is_fuzzing: bool,
@@ -149,6 +157,8 @@ impl World {
             workers: workers.map(WorkerHost::new).collect(),
             table_id_expiries: Mutex::default(),
             jobs: Mutex::default(),
+            are_webhooks_down: AtomicBool::new(false),
+            source_world: OnceLock::new(),
             started_at: Instant::now(),
             is_fuzzing: false,
             random,

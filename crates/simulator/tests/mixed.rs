@@ -16,6 +16,12 @@ fn only_announced_jobs_are_lost_and_no_key_or_job_has_two_results() {
 }
 
 #[test]
+fn retention_deletes_no_undelivered_job_during_catch_ups_and_an_import() {
+    let summary = run_cluster_seed(0, Changes::Retention);
+    assert!(summary.succeeded_count > 0, "{summary:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [100; 2].map(|seed| run_cluster_seed(seed, Changes::Mixed));
     assert_eq!(first, second);

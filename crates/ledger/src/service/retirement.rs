@@ -10,7 +10,6 @@ use bulwark_messages::ledger_api::{
     BankResponse, ExportCursor, ExportPosition, HistoryRequest, LedgerRequest, LedgerResponse,
     ShardSummary,
 };
-use bulwark_transport::{LedgerClient, Network};
 use bulwark_types::{
     ids::{BankId, ShardId},
     record::{ClusterRecord, Retirement},
@@ -18,7 +17,7 @@ use bulwark_types::{
 use tokio::time::sleep;
 
 use super::{Ledger, RequestError, retention::BATCH_ENTRY_COUNT, validation::require};
-use crate::{command::Command, peer::Installation, store::EntryKey};
+use crate::{ExportSource, command::Command, peer::Installation, store::EntryKey};
 
 /// Limits an import to about 10,000 jobs/s. A faster one would push the keys of new jobs out of `recent_keys`.
 const PAGE_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +28,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Ledger {
     /// Imports each shard of which this one is the heir, while this replica leads.
-    pub(crate) async fn import_shards_forever(&self, network: &Network) -> Infallible {
+    pub async fn import_shards_forever<S: ExportSource>(
+        &self,
+        connect: impl Fn(ShardId) -> S,
+    ) -> Infallible {
         loop {
             self.wait_for_leadership().await;
             let record = self.records.get_record();
@@ -37,7 +39,7 @@ impl Ledger {
                 retirement.heir == self.shard && self.find_import(source).is_none()
             });
             match source {
-                Some((&source, _)) => self.import_shard(network, source).await,
+                Some((&source, _)) => self.import_shard(&connect(source), source).await,
                 // The next record can retire a shard, and its log entry can discard an import.
                 None => sleep(POLL_INTERVAL).await,
             }
@@ -45,11 +47,10 @@ impl Ledger {
     }
 
     /// Returns once this replica no longer leads, or the import is complete or abandoned.
-    async fn import_shard(&self, network: &Network, source: ShardId) {
-        let client = LedgerClient::new(network.clone(), source);
+    async fn import_shard(&self, client: &impl ExportSource, source: ShardId) {
         let get_cursor = || self.shared.core.lock().state.get_import_cursor(source);
         while let Some(cursor) = get_cursor().filter(|_| self.require_leadership().is_ok()) {
-            match self.import_page(&client, source, cursor).await {
+            match self.import_page(client, source, cursor).await {
                 Ok(()) if matches!(cursor.position, ExportPosition::Entries(_)) => {
                     sleep(PAGE_INTERVAL).await
                 }
@@ -65,12 +66,12 @@ impl Ledger {
 
     async fn import_page(
         &self,
-        client: &LedgerClient,
+        client: &impl ExportSource,
         source: ShardId,
         cursor: ExportCursor,
     ) -> Result<(), String> {
-        let reply = client.request(LedgerRequest::Export(cursor), RETRY_INTERVAL);
-        let command = match reply.await.map_err(|error| error.to_string())?.response {
+        let reply = client.send_request(LedgerRequest::Export(cursor), RETRY_INTERVAL);
+        let command = match reply.await? {
             LedgerResponse::Exported(bytes) => {
                 Command::decode(&bytes).map_err(|error| error.to_string())?
             }

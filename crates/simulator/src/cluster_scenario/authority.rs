@@ -21,7 +21,7 @@ pub(super) fn get_policy_version(record: &ClusterRecord) -> u32 {
     record.policies[DEFAULT_POLICY_NAME].version
 }
 
-fn rebalance_slots(record: &mut ClusterRecord, weights: [usize; SHARD_COUNT as usize]) {
+pub(super) fn rebalance_slots(record: &mut ClusterRecord, weights: [usize; SHARD_COUNT as usize]) {
     let weights = BTreeMap::from_iter((0..).map(ShardId).zip(weights));
     let targets = weights.keys().copied().collect();
     (record
@@ -97,7 +97,7 @@ impl Cluster {
         let random = &self.random;
         let change_count = match self.changes {
             Changes::Growth => 2,
-            Changes::Mixed => random.draw_in(3..=12),
+            Changes::Mixed | Changes::Retention => random.draw_in(3..=12),
         };
         for remaining_count in (0..change_count).rev() {
             sleep_ms(random.draw_in(0..=2 * self.fault_phase_ms / (change_count + 1))).await;
@@ -106,7 +106,7 @@ impl Cluster {
                 Changes::Growth => {
                     rebalance_slots(record, random.pick_from(&[[1, 1, 0], [1, 0, 1]]))
                 }
-                Changes::Mixed => self.apply_random_change(record),
+                Changes::Mixed | Changes::Retention => self.apply_random_change(record),
             });
         }
     }

@@ -24,7 +24,7 @@ use super::{Changes, Cluster, authority::get_policy_version};
 use crate::{
     agents::{Agent, REQUEST_TIMEOUT_MS, check_acknowledgement},
     scenario::DEFAULT_TIMEOUT_MS,
-    world::{AGENT_COUNT, World, job_checker::Loss, workload::CheckTerms},
+    world::{AGENT_COUNT, World, workload::CheckTerms},
 };
 
 /// How long a shard admits a replaced policy version at least.
@@ -96,13 +96,7 @@ impl Cluster {
             Some(_) => {}
             None => return,
         }
-        earlier_ids.retain(|&id| {
-            !self
-                .get_job_world(id)
-                .jobs
-                .lock()
-                .is_announced(id, Loss::Key)
-        });
+        earlier_ids.retain(|&id| !self.get_job_world(id).jobs.lock().may_be_absent(id));
         assert!(
             earlier_ids.is_empty(),
             "P9: a retry of key {key_id} did not get its job {earlier_ids:?}"
@@ -118,6 +112,8 @@ impl Cluster {
                 saved_ids.push(job_id);
             }
         }
+        let is_retained = |&id: &JobId| !self.get_job_world(id).jobs.lock().may_be_deleted(id);
+        saved_ids.retain(is_retained);
         assert!(
             saved_ids.len() <= 1,
             "P9: key {key_id} has the jobs {saved_ids:?}"
@@ -130,7 +126,11 @@ impl Cluster {
             BankResponse::Job(record) => Some(record.header.job_id),
             _ => None,
         };
-        assert_eq!(found_id, saved_ids.pop(), "P7: the lookup of key {key_id}");
+        assert_eq!(
+            found_id.filter(is_retained),
+            saved_ids.pop(),
+            "P7: the lookup of key {key_id}"
+        );
     }
 
     /// A job may omit a bank only if that is no lender in the agent's revision or a later one, and a majority

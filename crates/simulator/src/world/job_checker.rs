@@ -76,6 +76,8 @@ pub struct JobChecker {
     jobs: BTreeMap<JobId, TrackedJob>,
     group_keys: BTreeMap<GroupId, PublicKey>,
     recovery_count: u64,
+    /// Whether the shard deletes a job soon after its deadline and its callback.
+    pub has_retention: bool,
 }
 
 impl JobChecker {
@@ -112,10 +114,11 @@ impl JobChecker {
 
     /// Checks the response to a read or a submission. `record` is `None` if the job does not exist.
     pub fn observe_response(&mut self, start: RequestStart, record: Option<&JobRecord>) {
+        let may_be_absent = self.may_be_absent(start.job_id);
         let job = self.get_job(start.job_id);
         let progress = record.map_or(Progress::Absent, |record| job.observe_record(record));
         assert!(
-            progress >= start.progress || (record.is_none() && job.announced_loss == Loss::Key),
+            progress >= start.progress || (record.is_none() && may_be_absent),
             "P7: job {} read as {progress:?} after {:?}",
             start.job_id,
             start.progress
@@ -158,6 +161,27 @@ impl JobChecker {
         self.get_job(job_id).announced_loss >= loss
     }
 
+    /// Returns whether retention may have deleted the job. One with a lost outcome awaits no callback.
+    pub fn may_be_deleted(&mut self, job_id: JobId) -> bool {
+        self.has_retention
+            && (self.get_job(job_id).has_callback || self.is_announced(job_id, Loss::Outcome))
+    }
+
+    /// Returns whether a recovery or retention may have removed the job and freed its key.
+    pub fn may_be_absent(&mut self, job_id: JobId) -> bool {
+        self.is_announced(job_id, Loss::Key) || self.may_be_deleted(job_id)
+    }
+
+    /// Returns the jobs that a response has shown, and that nothing may have removed, with their banks.
+    pub fn list_retained_jobs(&mut self) -> Vec<(BankId, JobId)> {
+        let headers = (self.jobs.values())
+            .filter(|job| job.seen_at.is_some())
+            .map(|job| &job.test_job.submission.header);
+        let mut jobs = Vec::from_iter(headers.map(|header| (header.submitter, header.job_id)));
+        jobs.retain(|&(_, job_id)| !self.may_be_absent(job_id));
+        jobs
+    }
+
     pub fn observe_lost_outcome(&mut self, job_id: JobId) {
         assert!(
             self.is_announced(job_id, Loss::Outcome),
@@ -167,7 +191,9 @@ impl JobChecker {
 
     /// Records that the last read of the job found no outcome, so that it needs no fee and no callback.
     pub fn record_absence(&mut self, job_id: JobId) {
-        self.get_job(job_id).is_gone = true;
+        let job = self.get_job(job_id);
+        // A deleted job keeps its fee.
+        job.is_gone = !job.has_callback || job.announced_loss != Loss::Nothing;
     }
 
     pub fn observe_callback(&mut self, bank: BankId, record: &JobRecord) {
@@ -210,6 +236,10 @@ impl JobChecker {
 
     /// Checks the final account of `bank`.
     pub fn check_account(&self, bank: BankId, account: Account, fee_cents: u64) {
+        // An absent job then may have been lost without its fee, or deleted with it.
+        if self.has_retention && self.recovery_count > 0 {
+            return assert_eq!(account.held_count, 0, "P9: {bank} has a held fee");
+        }
         let jobs = self
             .jobs
             .values()

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
+use bulwark_ledger::ExportSource;
 use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_messages::ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse};
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
@@ -23,6 +24,23 @@ pub struct LedgerClient {
     pub node: NodeId,
     pub process: ProcessIndex,
     pub records: RecordStore,
+}
+
+impl ExportSource for LedgerClient {
+    async fn send_request(
+        &self,
+        request: LedgerRequest,
+        timeout: Duration,
+    ) -> Result<LedgerResponse, String> {
+        let (response, _) = self.request(request, timeout.as_millis() as u64).await;
+        response.ok_or_else(|| "no leader has answered".into())
+    }
+
+    async fn exchange_records(&self) {
+        if let Some(leader) = self.find_leader() {
+            LedgerClient::exchange_records(self, leader).await;
+        }
+    }
 }
 
 impl LedgerClient {

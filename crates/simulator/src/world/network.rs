@@ -25,6 +25,14 @@ pub enum LinkFault {
     Unreliable(f64),
 }
 
+/// Cuts a replica from its peers in the middle of its catch-up.
+#[derive(Debug, Clone, Copy)]
+pub struct CatchUpLimit {
+    pub replica: ProcessIndex,
+    /// How many more full requests of log entries it gets, or short pages of terminal entries it fetches.
+    pub remaining_count: u64,
+}
+
 #[derive(Default)]
 pub struct Conditions {
     min_delay_ms: u64,
@@ -38,6 +46,9 @@ pub struct Conditions {
     /// The messages that do not count for `MAX_MESSAGE_COUNT`.
     earlier_message_count: u64,
     pub corrupted_count: u64,
+    pub catch_up_limit: Option<CatchUpLimit>,
+    /// Replaces the random interval at a replica's next boots.
+    pub snapshot_intervals_ms: BTreeMap<ProcessIndex, u64>,
 }
 
 impl Conditions {

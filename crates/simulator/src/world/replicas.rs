@@ -6,7 +6,9 @@ use bulwark_consensus::{
     Clock, Config, Environment, Network, NetworkError, ReplicaIndex, Role, Status,
 };
 use bulwark_ledger::{
-    BatchNetwork, ClusterView, Ledger, LedgerOptions, ShardEpochs, store::MemoryStore,
+    BatchNetwork, ClusterView, Ledger, LedgerOptions, ShardEpochs,
+    store::MemoryStore,
+    testing::{is_fetch_request, shorten_fetched_page},
 };
 use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex};
 use bulwark_transport::RecordStore;
@@ -20,7 +22,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::Rng;
 
-use crate::world::World;
+use crate::world::{World, ledger_client::LedgerClient};
+
+/// Below the size of a replication request that takes no further entry, and above that of a snapshot.
+const FULL_REQUEST_BYTES: usize = 45_000;
+/// A run has too few jobs for a transfer of several full pages.
+const SHORT_PAGE_ENTRY_COUNT: usize = 8;
 
 /// The files of a replica that are outside its data directory.
 #[derive(Clone)]
@@ -85,12 +92,26 @@ impl Network for ReplicaEnvironment {
         request: Bytes,
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let from = self.1;
-        let response = self
-            .0
-            .call_replica(from, to, request, move |ledger, request| {
-                ledger.handle_peer_request(from, request)
-            });
+        let (from, mut is_page_short) = (self.1, false);
+        if let Some(limit) = &mut self.0.conditions.lock().catch_up_limit
+            && [from, to].contains(&limit.replica)
+        {
+            if limit.remaining_count == 0 {
+                return limit_call(Box::pin(std::future::pending()), timeout);
+            }
+            is_page_short = is_fetch_request(&request);
+            limit.remaining_count -=
+                u64::from(is_page_short || request.len() >= FULL_REQUEST_BYTES);
+        }
+        let response = (self.0).call_replica(from, to, request, move |ledger, request| {
+            let response = ledger.handle_peer_request(from, request);
+            match is_page_short {
+                true => Box::pin(async {
+                    shorten_fetched_page(&response.await, SHORT_PAGE_ENTRY_COUNT)
+                }),
+                false => response,
+            }
+        });
         limit_call(response, timeout)
     }
 }
@@ -239,10 +260,23 @@ impl World {
         let config = epochs.configure_epoch(Config::new(replica, REPLICA_COUNT as u8), epoch);
         let mut receiver = records.subscribe();
         let serve = async {
-            let options = self.build_options(replica, config, records);
+            let options = self.build_options(replica, config, records.clone());
             let ledger = Ledger::start(options).await.expect("the replica starts");
             self.replicas[usize::from(replica)].lock().ledger = Some(ledger.clone());
-            ledger.run_maintenance().await
+            let Some(source) = self.source_world.get() else {
+                return ledger.run_maintenance().await;
+            };
+            let client = LedgerClient {
+                world: source.clone(),
+                node: NodeId::Ledger(ReplicaId { shard, replica }),
+                process: source.count_servers(),
+                records,
+            };
+            tokio::select! {
+                biased;
+                result = ledger.run_maintenance() => result,
+                never = ledger.import_shards_forever(|_| client.clone()) => match never {},
+            }
         };
         tokio::select! {
             biased;
@@ -267,11 +301,14 @@ impl World {
         let environment = Arc::new(ReplicaEnvironment(self.clone(), replica));
         let installation = self.installations[usize::from(replica)].clone();
         let policies = self.policies.clone();
+        let fixed_interval_ms =
+            (self.conditions.lock().snapshot_intervals_ms.get(&replica)).copied();
         LedgerOptions {
             shard: self.shard,
             config: Config {
                 snapshot_interval: Duration::from_millis(
-                    self.random.pick_from(&[300, 2000, 30_000]),
+                    fixed_interval_ms
+                        .unwrap_or_else(|| self.random.pick_from(&[300, 2000, 30_000])),
                 ),
                 ..config
             },
