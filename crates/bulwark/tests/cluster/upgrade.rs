@@ -1,7 +1,8 @@
-//! The upgrade of a running cluster from the previous release, by the steps in `CHANGELOG.md`.
-//! `scripts/test-upgrade` builds that release, and runs these tests.
+//! The upgrade of a running cluster from each previous release, by the steps in `CHANGELOG.md`.
+//! `scripts/test-upgrade` builds those releases, and runs these tests.
 
 mod budget;
+mod holds;
 mod load;
 
 use std::{
@@ -12,14 +13,14 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterManifest, Launcher, LocalCluster, ProcessManifest, Signal};
-use bulwark_types::{ids::NodeId, time::Timestamp, wire::WIRE_VERSION};
+use bulwark_types::{ids::NodeId, receipt::Jwks, time::Timestamp, wire::WIRE_VERSION};
 use serde_json::Value;
 use tokio::process::Command;
 
-use self::load::Load;
+use self::load::{Check, Load};
 use crate::agents::export_audit_log;
 use crate::support::{
-    BINARY, TIMEOUT, Workspace, assert_refused, build_client, connect_desk,
+    BINARY, CSV_HEADER, TIMEOUT, Workspace, assert_refused, build_client, connect_desk,
     desk::{Desk, build_request},
     fetch_metric, fetch_readiness, parse_node, run_successfully,
     up::{Up, is_running, send_signal},
@@ -32,12 +33,49 @@ const QUERY_BUDGET: usize = 5;
 /// Borrowers with debt at `bank-01`, and the queries that `bank-00` uses before the upgrade.
 const DEBTORS: [(&str, usize); 3] = [("b-1001", 0), ("b-1002", 2), ("b-1003", QUERY_BUDGET)];
 
-fn get_released_binary() -> PathBuf {
-    env::var_os("BULWARK_RELEASED_BINARY").unwrap().into()
+const ID_PATTERN: &str = "b-(0|[1-9][0-9]*)";
+const RELEASE_1AE7CD0: Release = Release {
+    commit: "1ae7cd0",
+    has_record: false,
+    read_audit_log: read_audit_files,
+};
+const RELEASE_28EB9EF9: Release = Release {
+    commit: "28eb9ef9",
+    has_record: true,
+    read_audit_log: |data_directory| {
+        let mut command = std::process::Command::new(RELEASE_28EB9EF9.get_binary());
+        let output = command
+            .args(["journal", "export"])
+            .arg(data_directory)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    },
+};
+
+#[derive(Clone, Copy)]
+struct Release {
+    commit: &'static str,
+    /// Whether its clusters have a cluster record, and so need no adoption.
+    has_record: bool,
+    read_audit_log: fn(&Path) -> String,
 }
 
-/// Runs the previous release's `up`, with borrower IDs of `pattern`.
-async fn start_released_cluster(workspace: &Workspace, pattern: &str, options: &str) -> Up {
+impl Release {
+    fn get_binary(self) -> PathBuf {
+        let directory = PathBuf::from(env::var_os("BULWARK_RELEASE_DIRECTORY").unwrap());
+        directory.join(format!("bulwark-{}", self.commit))
+    }
+}
+
+/// Runs the `up` of `release`, with borrower IDs of `pattern`.
+async fn start_released_cluster(
+    workspace: &Workspace,
+    release: Release,
+    pattern: &str,
+    options: &str,
+) -> Up {
     let settings = format!(
         "[settings]\nrequire_consortium_wide = false\nborrower_id_format = {{ pattern = {pattern:?} }}\n"
     );
@@ -45,7 +83,7 @@ async fn start_released_cluster(workspace: &Workspace, pattern: &str, options: &
     let arguments = format!(
         "up --directory cluster --banks 3 --agents-per-bank 2 --query-budget {QUERY_BUDGET} --settings settings.toml {options}"
     );
-    let mut command = Command::new(get_released_binary());
+    let mut command = Command::new(release.get_binary());
     command
         .args(arguments.split_whitespace())
         .current_dir(&**workspace)
@@ -57,18 +95,17 @@ fn get_directory(process: &ProcessManifest) -> &Path {
     process.config_file.parent().unwrap()
 }
 
-/// Takes the changelog's steps up to the start. Returns the time at which the agents were stopped.
-async fn stop_and_prepare(workspace: &Workspace, up: Up) -> Instant {
-    let processes = up.manifest.processes.clone();
-    for process in &processes {
+async fn check_processes(workspace: &Workspace, processes: &[ProcessManifest]) {
+    for process in processes {
         run_successfully(
             workspace,
             &format!("check-upgrade --config {}", process.config_file.display()),
         )
         .await;
     }
+}
 
-    let stopped_at = Instant::now();
+async fn stop_agents(processes: &[ProcessManifest]) {
     let agents = processes
         .iter()
         .filter(|process| matches!(process.name, NodeId::Agent(_)));
@@ -80,7 +117,14 @@ async fn stop_and_prepare(workspace: &Workspace, up: Up) -> Instant {
         !agent_pids.iter().any(|&pid| is_running(pid))
     })
     .await;
+}
 
+/// Takes the changelog's steps up to the start. Returns the time at which the agents were stopped.
+async fn stop_and_prepare(workspace: &Workspace, release: Release, up: Up) -> Instant {
+    let processes = up.manifest.processes.clone();
+    check_processes(workspace, &processes).await;
+    let stopped_at = Instant::now();
+    stop_agents(&processes).await;
     for replica in processes
         .iter()
         .filter(|process| matches!(process.name, NodeId::Ledger(_)))
@@ -97,6 +141,9 @@ async fn stop_and_prepare(workspace: &Workspace, up: Up) -> Instant {
         .await;
     }
     up.end_with(Signal::TERM).await;
+    if release.has_record {
+        return stopped_at;
+    }
 
     run_successfully(
         workspace,
@@ -161,7 +208,7 @@ async fn start_upgraded_cluster(workspace: &Workspace) -> LocalCluster {
     cluster
 }
 
-fn read_released_audit_log(data_directory: &Path) -> String {
+fn read_audit_files(data_directory: &Path) -> String {
     let files = fs::read_dir(data_directory.join("audit")).unwrap();
     files
         .map(|file| fs::read_to_string(file.unwrap().path()).unwrap())
@@ -197,22 +244,26 @@ async fn run_declined_checks(desk: &Desk, borrower_id: &str, indexes: std::ops::
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs the second build of scripts/test-upgrade"]
-async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
-    let (workspace, webhook) = (Workspace::acquire().await, Webhook::start().await);
-    let rows = DEBTORS.map(|(borrower_id, _)| format!("{borrower_id},90000000,0,400000\n"));
-    let header = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents\n";
-    fs::create_dir(workspace.join("books")).unwrap();
-    fs::write(
-        workspace.join("books/bank-01.csv"),
-        header.to_owned() + &rows.concat(),
-    )
-    .unwrap();
-    let options = format!("--positions books --callback-url {}", webhook.url);
-    let up = start_released_cluster(&workspace, "b-(0|[1-9][0-9]*)", &options).await;
+/// What [`upgrade_under_load`] has seen.
+struct Upgrade {
+    cluster: LocalCluster,
+    webhook: Webhook,
+    checks: Vec<Check>,
+    released_jwks: Jwks,
+    released_audit_lines: BTreeSet<(NodeId, String)>,
+}
+
+/// Upgrades `up` beside `load`, with used query budgets and undelivered callbacks. During the stop, it renames
+/// each of `prepared_files`.
+async fn upgrade_under_load(
+    workspace: &Workspace,
+    release: Release,
+    up: Up,
+    webhook: Webhook,
+    mut load: Load,
+    prepared_files: Vec<(String, String)>,
+) -> Upgrade {
     let (released_manifest, released_jwks) = (up.manifest.clone(), up.desk.fetch_jwks().await);
-    let mut load = Load::start(&released_manifest);
     for (borrower_id, used_count) in DEBTORS {
         run_declined_checks(&up.desk, borrower_id, 0..used_count).await;
     }
@@ -220,28 +271,52 @@ async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
     webhook.set_available(false);
     load.wait_for_checks().await;
 
-    let prepared_files = prepare_next_book(&workspace, &format!("loan_id,{header}"), &rows).await;
     load.announce_stop();
-    let stopped_at = stop_and_prepare(&workspace, up).await;
+    let stopped_at = stop_and_prepare(workspace, release, up).await;
     for (source, target) in prepared_files {
         fs::rename(workspace.join(source), workspace.join(target)).unwrap();
     }
-    let released_audit_lines = read_audit_lines(&released_manifest, read_released_audit_log);
+    let released_audit_lines = read_audit_lines(&released_manifest, release.read_audit_log);
     webhook.set_available(true);
-    let cluster = start_upgraded_cluster(&workspace).await;
-    let manifest = cluster.get_manifest();
-    load.announce_start(&manifest);
+    let cluster = start_upgraded_cluster(workspace).await;
+    load.announce_start(&cluster.get_manifest());
     load.wait_for_checks().await;
     let stop_duration = stopped_at.elapsed();
     load.wait_for_checks().await;
     let checks = load.finish().await;
-    eprintln!("{} checks, and a stop of {stop_duration:.1?}", checks.len());
+    eprintln!(
+        "{}: {} checks, and a stop of {stop_duration:.1?}",
+        release.commit,
+        checks.len()
+    );
     assert!(stop_duration < MAX_STOP_DURATION);
+    Upgrade {
+        cluster,
+        webhook,
+        checks,
+        released_jwks,
+        released_audit_lines,
+    }
+}
 
+/// Checks every job, callback, fee, query budget and audit line, and stops the cluster. `upgrade.checks` must
+/// list every job but those of [`DEBTORS`].
+async fn assert_nothing_lost(upgrade: Upgrade) {
+    let Upgrade {
+        cluster,
+        webhook,
+        checks,
+        released_jwks,
+        released_audit_lines,
+    } = upgrade;
+    let manifest = cluster.get_manifest();
     let desk = connect_desk(&cluster);
     assert_eq!(desk.fetch_jwks().await, released_jwks);
-    let version = fetch_metric(&cluster, parse_node("ledger:0:0"), "bulwark_ledger_version");
-    assert_eq!(version.await, f64::from(WIRE_VERSION));
+    for shard in cluster.get_topology().shards.keys() {
+        let replica = parse_node(&format!("ledger:{shard}:0"));
+        let version = fetch_metric(&cluster, replica, "bulwark_ledger_version");
+        assert_eq!(version.await, f64::from(WIRE_VERSION));
+    }
     for (borrower_id, used_count) in DEBTORS {
         run_declined_checks(&desk, borrower_id, used_count..QUERY_BUDGET).await;
         let excess = desk.build_submission(
@@ -301,12 +376,37 @@ async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the builds of scripts/test-upgrade"]
+async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
+    let (workspace, webhook) = (Workspace::acquire().await, Webhook::start().await);
+    let rows = DEBTORS.map(|(borrower_id, _)| format!("{borrower_id},90000000,0,400000\n"));
+    fs::create_dir(workspace.join("books")).unwrap();
+    fs::write(
+        workspace.join("books/bank-01.csv"),
+        CSV_HEADER.to_owned() + &rows.concat(),
+    )
+    .unwrap();
+    let options = format!("--positions books --callback-url {}", webhook.url);
+    let up = start_released_cluster(&workspace, RELEASE_1AE7CD0, ID_PATTERN, &options).await;
+    let load = Load::start(&up.manifest, false);
+    let files = prepare_next_book(&workspace, &format!("loan_id,{CSV_HEADER}"), &rows).await;
+    let upgrade = upgrade_under_load(&workspace, RELEASE_1AE7CD0, up, webhook, load, files).await;
+    assert_nothing_lost(upgrade).await;
+}
+
 #[tokio::test]
-#[ignore = "needs the second build of scripts/test-upgrade"]
+#[ignore = "needs the builds of scripts/test-upgrade"]
 async fn a_process_of_the_previous_release_is_refused_with_the_cause() {
+    for release in [RELEASE_1AE7CD0, RELEASE_28EB9EF9] {
+        check_refusal_of_released_replica(release).await;
+    }
+}
+
+async fn check_refusal_of_released_replica(release: Release) {
     let workspace = Workspace::acquire().await;
-    let up = start_released_cluster(&workspace, "b-(0|[1-9][0-9]*)", "").await;
-    stop_and_prepare(&workspace, up).await;
+    let up = start_released_cluster(&workspace, release, ID_PATTERN, "").await;
+    stop_and_prepare(&workspace, release, up).await;
     let cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
     let late_replica = cluster.get_process(parse_node("ledger:0:4")).unwrap();
     let mut copy = Command::new("cp");
@@ -316,7 +416,7 @@ async fn a_process_of_the_previous_release_is_refused_with_the_cause() {
     assert!(copy.status().await.unwrap().success());
     cluster.start(Launcher::new(BINARY), TIMEOUT).await.unwrap();
     cluster.stop_process(late_replica.name).await;
-    let mut command = Command::new(get_released_binary());
+    let mut command = Command::new(release.get_binary());
     command
         .args(["node", "--config"])
         .arg(&late_replica.config_file)

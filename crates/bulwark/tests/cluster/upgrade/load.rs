@@ -8,7 +8,7 @@ use std::{
 use bulwark_deploy::{BankManifest, ClusterManifest};
 use bulwark_messages::document::JobDocument;
 use bulwark_types::ids::BankId;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::{sync::watch, task::JoinSet, time::sleep};
 
 use crate::support::{build_client, desk::build_request, wait_until};
@@ -44,12 +44,16 @@ async fn run_check(
     target: &watch::Receiver<Target>,
     client_index: usize,
     key: String,
+    has_hold: bool,
 ) -> Check {
     let mut request = build_request(&key);
     request
         .as_object_mut()
         .unwrap()
         .retain(|name, _| name != "contributors" && name != "timeout_ms");
+    if has_hold {
+        request["hold"] = json!({"id": key, "ttl_seconds": 3600});
+    }
     let mut overlaps_stop = false;
     loop {
         overlaps_stop |= target.borrow().is_stopped;
@@ -85,7 +89,8 @@ async fn run_check(
 }
 
 impl Load {
-    pub fn start(manifest: &ClusterManifest) -> Self {
+    /// With `has_holds`, each check places a hold whose ID is its key.
+    pub fn start(manifest: &ClusterManifest, has_holds: bool) -> Self {
         let mut load = Self {
             target: watch::Sender::new(Target {
                 banks: manifest.banks.clone(),
@@ -100,7 +105,7 @@ impl Load {
                 let client = build_client();
                 for index in (0..).take_while(|_| target.has_changed().is_ok()) {
                     let key = format!("b-9{client_index}{index:06}");
-                    let check = run_check(&client, &target, client_index, key).await;
+                    let check = run_check(&client, &target, client_index, key, has_holds).await;
                     checks.lock().unwrap().push(check);
                 }
             });
