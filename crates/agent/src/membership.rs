@@ -44,6 +44,18 @@ fn list_awaited_processes(agent: &Agent) -> Vec<NodeId> {
     awaited
 }
 
+/// Names a policy under which checks can run, and whose version in force this agent lacks.
+fn describe_missing_policy(agent: &Agent) -> Option<String> {
+    let policies = agent.get_policies();
+    let (name, _) = (agent.shards.list_used())
+        .filter_map(|shard| shard.get_newest_view())
+        .flat_map(|view| view.policies_in_use.clone())
+        .find(|(_, digest)| policies.iter().all(|policy| policy.digest != *digest))?;
+    Some(format!(
+        "the bank's activation would fail the checks under policy {name:?}; copy the file of its version in force to policy_directory"
+    ))
+}
+
 /// Returns why the agent, which `has_book` or not, is not ready for its bank's role.
 pub fn describe_membership_fault(agent: &Agent, has_book: bool) -> Option<String> {
     match agent.get_record().get_role(agent.bank) {
@@ -54,13 +66,14 @@ pub fn describe_membership_fault(agent: &Agent, has_book: bool) -> Option<String
         MemberRole::Inactive => {
             let awaited = list_awaited_processes(agent);
             let names = Vec::from_iter(awaited.iter().take(MAX_NAMED_COUNT).map(NodeId::to_string));
-            (!names.is_empty()).then(|| {
+            let fault = (!names.is_empty()).then(|| {
                 format!(
                     "the bank's activation must wait for {} processes that are down or lack its revision: {}",
                     awaited.len(),
                     names.join(", ")
                 )
-            })
+            });
+            fault.or_else(|| describe_missing_policy(agent))
         }
     }
 }

@@ -52,7 +52,7 @@ pub fn update_policy_fault(agent: &Agent, readiness: &Readiness) {
     readiness.set_fault("policies", cause);
 }
 
-/// Reports the approved policies to shard `id` after each of its directories that shows a later version.
+/// Reports the approved policies to shard `id` after each of its directories that shows a pending version.
 pub async fn report_policies_forever(agent: Arc<Agent>, id: ShardId) {
     let shard = &agent.shards[&id];
     loop {

@@ -16,7 +16,7 @@ use bulwark_messages::{
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     expiry_clock::ExpiryClock,
-    ids::{GroupId, SeedTableId, ShardId},
+    ids::{Digest, GroupId, SeedTableId, ShardId},
     time::Timestamp,
     topology::Topology,
 };
@@ -57,8 +57,10 @@ pub struct ShardView {
     /// The shard has logged every slot move up to this revision.
     pub logged_slot_revision: u64,
     pub configuration: Arc<ShardConfiguration>,
-    /// Whether the leader has a policy version that is not in force yet.
+    /// Whether the leader has a policy version that the authority can activate.
     pub has_pending_policy: bool,
+    /// The name and digest of each of the leader's files that is in force.
+    pub policies_in_use: Vec<(String, Digest)>,
     /// When the request for the directory was sent.
     requested_at: Instant,
     /// The wall clock at `requested_at`.
@@ -206,7 +208,12 @@ impl Shard {
             logged_slot_revision,
             configuration,
             has_pending_policy: (directory.policies.values())
-                .any(|policy| !policy.digests.is_empty()),
+                .any(|policy| !policy.awaited_banks.is_empty()),
+            policies_in_use: (directory.policies.iter())
+                .filter_map(|(name, status)| {
+                    Some((name.clone(), *status.digests.get(&status.version)?))
+                })
+                .collect(),
             requested_at: sent_at,
             request_wall_time,
         };

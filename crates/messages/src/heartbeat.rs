@@ -69,11 +69,13 @@ pub struct HeartbeatResponse {
     pub lacks_available_group: bool,
 }
 
-/// What a leader has received from one agent in its term. Only monitoring uses it.
+/// What a leader has received from one agent in its term. Only monitoring and the authority use it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgentReport {
     /// The heartbeats whose [`SubmissionCounts`] the leader has added.
     pub heartbeat_count: u64,
     /// Whether the agent's `/readyz` named a fault at the newest of them.
     pub has_fault: bool,
+    /// Whether it is now too silent or slow for a check with the default timeout.
+    pub is_down: bool,
 }

@@ -653,11 +653,11 @@ pub struct ImportStatus {
 pub struct PolicyStatus {
     /// The version in force. It never decreases.
     pub version: u32,
-    /// For each higher version that the leader has, the banks that have not reported its approval.
+    /// For each version that the leader has and the authority can activate, the banks that have not reported its approval.
     pub awaited_banks: BTreeMap<u32, Vec<BankId>>,
-    /// For each of those versions, the running members of groups that lack its file.
+    /// For each version in `digests`, the running members of groups that lack its file.
     pub awaited_workers: BTreeMap<u32, Vec<NodeId>>,
-    /// For each of those versions, the digest of the leader's file.
+    /// The digests of the leader's files, from the version in force on.
     pub digests: BTreeMap<u32, Digest>,
 }
 

@@ -10,11 +10,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bulwark_deploy::files;
-use bulwark_messages::{document::ClusterStatus, ledger_api::Directory};
+use bulwark_messages::{document::ClusterStatus, heartbeat::AgentReport, ledger_api::Directory};
 use bulwark_types::{
-    ids::{BankId, NodeId, ShardId},
+    ids::{BankId, Digest, NodeId, ShardId},
     policy::Policy,
     record::{ClusterRecord, MemberRole},
+    subject::PolicyId,
     topology::Topology,
 };
 
@@ -76,7 +77,50 @@ fn require_none(items: impl Iterator<Item = impl Display>, predicate: &str) -> a
     Ok(())
 }
 
-/// Checks that every group of `shards` has triples, and that every member's agents use those shards.
+/// Returns the report of `agent` to `shard`, unless that shard no longer hears from it.
+fn find_current_report(
+    status: &ClusterStatus,
+    shard: ShardId,
+    agent: NodeId,
+) -> Option<&AgentReport> {
+    let report = status.agent_view.agent_reports.get(&shard)?.get(&agent);
+    report.filter(|report| !report.is_down)
+}
+
+/// Returns each version in force of which a serving shard has the file. The record also lists retired policies.
+fn list_policies_in_use(status: &ClusterStatus, record: &ClusterRecord) -> Vec<(PolicyId, Digest)> {
+    let directories =
+        (record.list_serving_shards().into_iter()).flat_map(|shard| get_directory(status, shard));
+    (directories.flat_map(|directory| &directory.policies))
+        .filter_map(|(name, policy)| {
+            let version =
+                (record.policies.get(name)).map_or(policy.version, |active| active.version);
+            let name = name.clone();
+            Some((PolicyId { name, version }, *policy.digests.get(&version)?))
+        })
+        .collect()
+}
+
+/// Checks that the leader and the running workers of `shard` have the file with `digest` as policy `id`.
+fn check_shard_policy(
+    status: &ClusterStatus,
+    shard: ShardId,
+    id: &PolicyId,
+    digest: Digest,
+) -> anyhow::Result<()> {
+    let policy = (get_directory(status, shard)?.policies.get(&id.name))
+        .filter(|policy| policy.digests.get(&id.version) == Some(&digest))
+        .with_context(|| format!("the leader of shard {shard} lacks this file of policy {id}"))?;
+    let workers = policy
+        .awaited_workers
+        .get(&id.version)
+        .into_iter()
+        .flatten();
+    require_none(workers, &format!("these workers lack policy {id}"))
+}
+
+/// Checks that `shards` have the policies in use, that each of their groups has triples, and that every member's
+/// agents use those shards.
 pub fn check_shards(
     status: &ClusterStatus,
     topology: &Topology,
@@ -85,6 +129,9 @@ pub fn check_shards(
 ) -> anyhow::Result<()> {
     for &shard in shards {
         let groups = &get_directory(status, shard)?.groups;
+        for (id, digest) in list_policies_in_use(status, record) {
+            check_shard_policy(status, shard, &id, digest)?;
+        }
         let has_stock = |group| {
             (groups.iter()).any(|other| {
                 other.group == group && other.is_available && other.stock_block_count > 0
@@ -96,14 +143,13 @@ pub fn check_shards(
         require_none(empty_groups, "these groups have no triples")?;
     }
     for &shard in shards {
-        let reports = status.agent_view.agent_reports.get(&shard);
         let absent_agents = (topology.list_agents())
             .filter(|agent| *record.get_role(agent.bank) != MemberRole::Inactive)
             .map(NodeId::Agent)
-            .filter(|agent| !reports.is_some_and(|reports| reports.contains_key(agent)));
+            .filter(|&agent| find_current_report(status, shard, agent).is_none());
         require_none(
             absent_agents,
-            &format!("these agents have not reached shard {shard}"),
+            &format!("these agents are down, or have not reached shard {shard}"),
         )?;
     }
     Ok(())
@@ -165,23 +211,21 @@ pub fn check_policy(
     record: &ClusterRecord,
     policy: &Policy,
 ) -> anyhow::Result<()> {
-    let (id, version) = (policy.get_id(), policy.version);
+    let id = policy.get_id();
     for shard in record.list_serving_shards() {
-        let rollout = (get_directory(status, shard)?.policies.get(&policy.name))
-            .filter(|rollout| rollout.digests.get(&version) == Some(&policy.digest))
-            .with_context(|| {
-                format!("the leader of shard {shard} lacks this file of policy {id}")
-            })?;
-        let banks = rollout.awaited_banks.get(&version).into_iter().flatten();
-        require_none(banks, &format!("these banks have not reported policy {id}"))?;
-        let workers = rollout.awaited_workers.get(&version).into_iter().flatten();
-        require_none(workers, &format!("these workers lack policy {id}"))?;
+        let rollout = get_directory(status, shard)?.policies.get(&id.name);
+        let banks = rollout.and_then(|rollout| rollout.awaited_banks.get(&id.version));
+        require_none(
+            banks.into_iter().flatten(),
+            &format!("these banks have not reported policy {id}"),
+        )?;
+        check_shard_policy(status, shard, &id, policy.digest)?;
     }
     Ok(())
 }
 
 /// Checks that each agent of `bank` reports no fault to any used shard. That of an inactive bank reports one
-/// until every process accepts it.
+/// until every process accepts it, and it has the policies in use.
 pub fn check_bank(
     status: &ClusterStatus,
     topology: &Topology,
@@ -189,9 +233,10 @@ pub fn check_bank(
     bank: BankId,
 ) -> anyhow::Result<()> {
     for shard in record.list_serving_shards() {
-        let find_report = |agent| status.agent_view.agent_reports.get(&shard)?.get(&agent);
-        let unready_agents = (topology.list_bank_agents(bank).map(NodeId::Agent))
-            .filter(|&agent| find_report(agent).is_none_or(|report| report.has_fault));
+        let unready_agents =
+            (topology.list_bank_agents(bank).map(NodeId::Agent)).filter(|&agent| {
+                find_current_report(status, shard, agent).is_none_or(|report| report.has_fault)
+            });
         require_none(
             unready_agents,
             "these agents are down, or their /readyz names a fault",

@@ -56,7 +56,7 @@ mod tests {
         let record_count = |progress: &mut ReportProgress, heartbeat_count, previous_time_ms| {
             let report = AgentReport {
                 heartbeat_count,
-                has_fault: false,
+                ..AgentReport::default()
             };
             let reports = [("bank:bank-00".parse().unwrap(), report)].into();
             progress.record_reports(&reports, previous_time_ms)

@@ -30,6 +30,7 @@ mod listeners;
 mod membership;
 mod mixed_changes;
 mod policies;
+mod preconditions;
 mod provisioning;
 mod recovery;
 mod released;

@@ -43,7 +43,12 @@ impl Ledger {
             }
             BankRequest::GetDirectoryWithReports => {
                 let term = self.status.borrow().term;
-                let reports = self.observations.lock().get_reports(term).clone();
+                let mut reports = self.observations.lock().get_reports(term).clone();
+                for (&agent, report) in &mut reports.agents {
+                    report.is_down = self
+                        .lock_probes()
+                        .is_down(agent, tokio::time::Instant::now());
+                }
                 let directory = self.build_directory(term, reports.submissions)?;
                 BankResponse::DirectoryWithReports(directory.into(), Vec::from_iter(reports.agents))
             }

@@ -19,7 +19,7 @@ use super::{
     validation::{check_count, require},
 };
 
-/// How long a report counts. An agent repeats it with each directory that shows a later version.
+/// How long a report counts. An agent repeats it with each directory that awaits banks.
 const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The digests and names in each agent's newest report, with its arrival time. Only the leader has them.
@@ -73,10 +73,12 @@ impl Ledger {
         for policy in view.policies.iter() {
             let version = policy.version;
             if let Some(status) = statuses.get_mut(&policy.name)
-                && version > status.version
+                && version >= status.version
             {
                 status.digests.insert(version, policy.digest);
-                (status.awaited_banks).insert(version, self.list_awaited_banks(view, policy));
+                if version > status.version || !record.policies.contains_key(&policy.name) {
+                    (status.awaited_banks).insert(version, self.list_awaited_banks(view, policy));
+                }
                 (status.awaited_workers)
                     .insert(version, self.list_workers_without_policy(policy.digest));
             }

@@ -115,6 +115,8 @@ impl Ledger {
                     "logging the cluster record"
                 );
                 self.propose_command(Command::SetRecord(next)).await?;
+                // A book's status lists the record's shards.
+                self.book_changes.send_replace(());
             }
         }
         let record = self.get_record();

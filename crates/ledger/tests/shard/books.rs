@@ -1,18 +1,21 @@
 //! A shard admits no contribution from a replaced book, whatever an agent votes.
 
+use std::time::{Duration, Instant};
+
 use bulwark_messages::{
     batch_api::Vote,
-    ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse},
+    ledger_api::{BOOK_POLL_WAIT_MS, BankRequest, BankResponse, LedgerRequest, LedgerResponse},
 };
 use bulwark_types::{
     book::{BookClaim, BookReport, NewestBook},
-    ids::{AgentId, BankId, NodeId},
+    ids::{AgentId, BankId, NodeId, ShardId},
     time::Timestamp,
 };
 
 use crate::support::{
     Shard,
     client::{Client, expect_variant},
+    wait_until,
 };
 
 const LENDER: BankId = BankId(3);
@@ -95,4 +98,44 @@ async fn adopted_shard_admits_no_book_until_every_agent_has_reported_its_own() {
             );
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_record_ends_an_open_exchange() {
+    let client = Client::create().await;
+    let exchange_book = async |known_status| {
+        let request = BankRequest::ExchangeBook {
+            report: BookReport::default(),
+            known_status,
+        };
+        expect_variant!(
+            client.call_as_bank(LENDER, request).await,
+            BankResponse::BookStatus
+        )
+    };
+    let next_shard = std::cell::Cell::new(1);
+    // A busy machine can delay one answer until the poll's timeout.
+    wait_until(async || {
+        let (known_status, target) = (
+            exchange_book(None).await,
+            ShardId(next_shard.replace(next_shard.get() + 1)),
+        );
+        let move_slots = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            client.shard.install_revision(|_, record| {
+                let result = (record.slots).rebalance_slots(
+                    &[(target, 1)].into(),
+                    &[target].into(),
+                    record.revision,
+                );
+                result.expect("a valid move");
+            });
+            client.get_directory().await
+        };
+        let started_at = Instant::now();
+        let (status, _) = tokio::join!(exchange_book(Some(known_status)), move_slots);
+        let is_prompt = started_at.elapsed() < Duration::from_millis(BOOK_POLL_WAIT_MS.into());
+        (is_prompt && status.used_shards.contains(&target)).then_some(())
+    })
+    .await;
 }

@@ -271,10 +271,15 @@ impl BookAgreement {
             .get(&shard)
             .ok_or(BookRefusal::NoAnswer(shard))?;
         let claim = self.check_book(version)?;
+        // A shard with jobs is used, so an answer that lacks it is outdated.
+        let has_outdated_answer =
+            || (self.shards.values()).any(|other| !other.status.used_shards.contains(&shard));
         match state.status.is_confirmed {
             true => Ok(claim),
             // This agent's next report may confirm the record.
-            false if self.needs_exchange(shard) => Err(BookRefusal::NoAnswer(shard)),
+            false if self.needs_exchange(shard) || has_outdated_answer() => {
+                Err(BookRefusal::NoAnswer(shard))
+            }
             false => Err(BookRefusal::Unconfirmed(shard)),
         }
     }

@@ -265,6 +265,23 @@ fn agent_with_a_replaced_book_relays_the_newest_to_an_added_shard() {
 }
 
 #[test]
+fn bank_has_no_outage_while_its_agent_learns_of_a_rebalance() {
+    let mut world = World::new(1);
+    world.shards.push(world.shards[0]);
+    world.shards[1].record = BookRecord::default();
+    world.settle_agents(&[0, 1]);
+    (world.shards.iter_mut()).for_each(|shard| shard.used_shard_count = 2);
+    for shard in [1, 1, 1, 0, 1] {
+        assert_eq!(
+            world.claim_book(0, 1),
+            Err(BookRefusal::NoAnswer(ShardId(1)))
+        );
+        world.run_exchange(0, shard);
+    }
+    assert!(world.claim_book(0, 1).is_ok());
+}
+
+#[test]
 fn shard_that_is_restored_during_a_switch_must_record_the_book_again() {
     let mut world = World::new(2);
     let backup = world.shards[1];
