@@ -47,7 +47,7 @@ fn list_local_copies(
         if let NodeId::Ledger(id) = node
             && process.path.exists()
         {
-            let directory = (process.path).join(process.read_config()?.node.data_directory);
+            let directory = process.find_data_directory(&process.read_config()?.node);
             if bulwark_consensus::has_storage(&directory) {
                 let shard = id.shard;
                 copies.push(ShardCopy { shard, directory });

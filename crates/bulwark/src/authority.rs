@@ -400,9 +400,7 @@ fn load_key_sets(
     if paths.is_empty() {
         paths.extend(topology.list_agents().filter_map(|agent| {
             let process = ProcessDirectory::new(&directory.join(".."), NodeId::Agent(agent));
-            let data_directory = process
-                .path
-                .join(process.read_config().ok()?.node.data_directory);
+            let data_directory = process.find_data_directory(&process.read_config().ok()?.node);
             Some(data_directory.join(KEY_SET_FILE)).filter(|path| path.exists())
         }));
     }

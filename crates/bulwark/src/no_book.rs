@@ -5,12 +5,14 @@ use std::{fs, path::PathBuf, time::SystemTime};
 use anyhow::{Context, bail, ensure};
 use bulwark_deploy::{ProcessDirectory, files};
 use bulwark_holds::{FILE_NAME, count_file_holds};
-use bulwark_node::{ConfigFile, agent_config::PositionSourceConfig};
+use bulwark_node::agent_config::PositionSourceConfig;
 use bulwark_types::{
     config::ROOT_SECRET_FILE,
     ids::NodeId,
     record::{MemberRole, NoBookStatement},
 };
+
+use crate::node::NodeArguments;
 
 #[derive(clap::Args)]
 pub struct NoBookArguments {
@@ -22,7 +24,11 @@ pub struct NoBookArguments {
 pub fn print_statement(arguments: NoBookArguments) -> anyhow::Result<()> {
     let path = arguments.process_directory;
     let directory = ProcessDirectory { path };
-    let config = ConfigFile::load(&directory.get_config_file())?.config;
+    let node = NodeArguments {
+        config: directory.get_config_file(),
+        data_directory: None,
+    };
+    let config = node.load_config()?.config;
     let (NodeId::Agent(id), Some(agent)) = (config.node, directory.read_config()?.agent) else {
         bail!(
             "the directory belongs to {}, expected a bank's agent",

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use bulwark_deploy::PARENT_PID_VARIABLE;
-use bulwark_node::ConfigFile;
+use bulwark_node::{ConfigFile, find_data_directory, update_data_link};
 use bulwark_types::ids::NodeId;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
@@ -17,7 +17,7 @@ pub struct NodeArguments {
     /// The process's configuration file.
     #[arg(long, value_name = "node.toml")]
     pub config: PathBuf,
-    /// Overrides the configuration's data_directory.
+    /// Overrides the configuration's data_directory. Other commands default to the one of the process's last start.
     #[arg(long, value_name = "DIR")]
     pub data_directory: Option<PathBuf>,
 }
@@ -25,7 +25,12 @@ pub struct NodeArguments {
 pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     end_with_parent()?;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    bulwark_node::run_node(arguments.load_config()?, |context| async move {
+    let data_override = arguments.get_data_override()?;
+    let mut file = ConfigFile::load(&arguments.config)?;
+    file.config.data_directory = data_override.clone().unwrap_or(file.config.data_directory);
+    bulwark_node::run_node(file, |context| async move {
+        // This is the only running instance, since it has its ports.
+        update_data_link(&context.config_directory, data_override.as_deref());
         match context.config.node {
             NodeId::Agent(_) => bulwark_agent::run(context).await,
             NodeId::Ledger(_) => bulwark_ledger::run(context).await,
@@ -36,11 +41,18 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
 }
 
 impl NodeArguments {
+    fn get_data_override(&self) -> std::io::Result<Option<PathBuf>> {
+        self.data_directory
+            .as_ref()
+            .map(std::path::absolute)
+            .transpose()
+    }
+
+    /// Loads the configuration for a command, with the data directory that the process uses.
     pub fn load_config(&self) -> anyhow::Result<ConfigFile> {
         let mut file = ConfigFile::load(&self.config)?;
-        if let Some(directory) = &self.data_directory {
-            file.config.data_directory = std::path::absolute(directory)?;
-        }
+        file.config.data_directory = (self.get_data_override()?)
+            .unwrap_or_else(|| find_data_directory(&file.directory, &file.config.data_directory));
         Ok(file)
     }
 }

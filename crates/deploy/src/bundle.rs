@@ -97,11 +97,11 @@ impl PublicBundle {
             .with_path(&self.path);
         }
         for path in [
-            config.topology_file.with_file_name(RECORD_FILE),
-            config.data_directory.join(RECORD_FILE),
+            (directory.path.join(&config.topology_file)).with_file_name(RECORD_FILE),
+            directory.find_data_directory(config).join(RECORD_FILE),
         ] {
             // An installation is how a missing or damaged record is repaired.
-            if let Ok(held) = files::read_record(&directory.path.join(path)) {
+            if let Ok(held) = files::read_record(&path) {
                 held.select_newer(&record).with_path(&directory.path)?;
             }
         }

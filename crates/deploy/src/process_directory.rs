@@ -140,6 +140,11 @@ impl ProcessDirectory {
         self.path.join(CONFIG_FILE)
     }
 
+    /// Returns the data directory that the process with `config` uses.
+    pub fn find_data_directory(&self, config: &NodeConfig) -> PathBuf {
+        bulwark_node::find_data_directory(&self.path, &config.data_directory)
+    }
+
     /// Reads `node.toml`.
     pub fn read_config(&self) -> Result<ProcessConfig, DeployError> {
         ProcessConfig::load(&self.get_config_file())

@@ -65,9 +65,19 @@ async fn follow_runbook(cluster: &LocalCluster) -> BTreeMap<&'static str, String
                 for unit in units.split(' ') {
                     let node =
                         parse_node(&unit.strip_prefix("bulwark@").unwrap().replace('-', ":"));
-                    match action {
-                        "start" => drop(cluster.spawn_process(node).unwrap()),
-                        _ => cluster.stop_process(node).await,
+                    // A stopped unit's data is outside its process's directory.
+                    let data = cluster.get_process(node).unwrap().data_directory;
+                    let link = data.with_file_name(bulwark_node::DATA_LINK);
+                    let state = cluster.get_directory().join(unit);
+                    if action == "stop" {
+                        cluster.stop_process(node).await;
+                        std::fs::rename(&data, &state).unwrap();
+                        std::os::unix::fs::symlink(&state, link).unwrap();
+                    } else {
+                        if link.exists() {
+                            std::fs::rename(&state, &data).unwrap();
+                        }
+                        cluster.spawn_process(node).unwrap();
                     }
                 }
                 if action == "start" {

@@ -17,6 +17,7 @@ mod callbacks;
 mod collecting_again;
 mod commands;
 mod consortium;
+mod data_override;
 mod declared_recovery;
 mod fencing;
 mod growth;
