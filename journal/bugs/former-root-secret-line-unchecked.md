@@ -17,4 +17,7 @@ recorded line now has other lines before it. The error names the record, which t
 the ledger was rejected. `a_restart_needs_the_former_lines_of_a_secret_that_the_previous_release_rotated` failed without the record.
 
 **Earlier damage.** The topology and the authority of b509b2b keep no key of a former line, so the agent [compares the file with its retained jobs](../root-secret-evidence.md).
-The authority has no jobs, so `a_secret_that_the_previous_release_rotated_needs_its_former_lines`, which asks it to refuse such a file, is still expected to fail.
+
+**The authority (KS18).** It saw only the key of the line in use, so it replaced a running agent with one that could not start. A join request now has the fingerprint of all lines. `add` and `replace`
+refuse one that contradicts the record, and `replace` pins that of a new secret or a recorded loss. `a_secret_that_the_previous_release_rotated_needs_its_former_lines` was an expected failure.
+It now asserts the refusal itself, instead of a comparison with the topology, which has no fingerprints. Damage from before the first pin that no retained job shows [cannot be detected](../root-secret-evidence.md#damaged-lines).

@@ -17,6 +17,6 @@ key, so its old requests cannot be told from its new ones.
 **Cost.** If that bank itself returns with a new TLS key, the authority must delete the certificate, as the error says. This release and b509b2b refuse each
 other's rotation requests, so `bulwark rotate` must be run with the authority's release.
 
-**Open.** A line that b509b2b added is 32 random bytes, as a first line is, and nothing else records the lines before it. So a file without its first line
-is exactly the file of a bank that never rotated. The next rotation protects the lines. `a_secret_that_the_previous_release_rotated_needs_its_former_lines`
-is expected to fail. The agent refuses such a file while a [retained job contradicts it](../root-secret-evidence.md).
+**A limit.** A line that b509b2b added is 32 random bytes, as a first line is, and nothing else records the lines before it. So a file without its first line
+is exactly the file of a bank that never rotated. The next rotation protects the lines. The authority [refuses a file that contradicts its pin](former-root-secret-line-unchecked.md).
+The agent refuses such a file while a [retained job contradicts it](../root-secret-evidence.md).

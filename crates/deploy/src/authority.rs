@@ -25,7 +25,10 @@ use bulwark_types::{
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 
-use self::{keys::record_lost_secret, record::activate_first_policy};
+use self::{
+    keys::{check_secret_lines, record_lost_secret},
+    record::activate_first_policy,
+};
 pub use self::{
     retirement::{find_heir, list_successors},
     transaction::AuthorityLock,
@@ -136,7 +139,9 @@ impl Authority {
 
     /// Publishes a revision with the new processes of `requests`: whole groups, spares, archives, banks or agents.
     pub fn add_processes(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
-        self.revise_topology(|topology| {
+        self.publish_revision(|topology, record| {
+            (requests.iter())
+                .try_for_each(|request| check_secret_lines(topology, record, request, false))?;
             match requests
                 .iter()
                 .find(|request| topology.get_endpoint(request.name).is_some())
@@ -204,7 +209,9 @@ impl Authority {
                 "only the agents of one bank are replaced together; replace other processes one at a time".into(),
             ));
         }
-        self.revise_topology(|topology| {
+        self.publish_revision(|topology, record| {
+            let has_lost_secret = lost_secret_used_until.is_some();
+            (requests.iter()).try_for_each(|request| check_secret_lines(topology, record, request, has_lost_secret))?;
             let former_endpoints = (requests.iter())
                 .map(|request| retire_process(topology, request, lost_secret_used_until))
                 .collect::<Result<Vec<_>, _>>()?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use bulwark_types::{
-    ids::{AgentId, BankId, GroupId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
+    ids::{AgentId, BankId, Digest, GroupId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
     topology::{BankEntry, Endpoint, GroupEntry, Topology, WorkerEntry},
 };
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,9 @@ pub enum JoinRole {
         /// That of the secret's `next` line. A backup from before a switch has the key in use here.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         next_verifying_key: Option<PublicKey>,
+        /// Covers the secret's lines up to that of `verifying_key`. Absent up to release 28eb9ef9.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        secret_fingerprint: Option<Digest>,
     },
     /// A ledger replica or an archive.
     Ledger,
@@ -66,6 +69,7 @@ impl JoinRequest {
             JoinRole::Bank {
                 verifying_key,
                 next_verifying_key,
+                ..
             },
         ) = (self.name, self.role)
         else {
@@ -155,6 +159,7 @@ impl Membership {
                 JoinRole::Bank {
                     verifying_key,
                     next_verifying_key,
+                    ..
                 },
             ) => {
                 let listed_key = (self.agents.get(&id.bank.into()).map(|(_, key)| *key))

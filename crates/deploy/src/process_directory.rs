@@ -183,6 +183,7 @@ fn build_role(plan: &ProcessPlan, secret: &RootSecret) -> Result<JoinRole, Deplo
         NodeId::Agent(_) => JoinRole::Bank {
             verifying_key: secret.derive_verifying_key(),
             next_verifying_key: secret.derive_next_verifying_key(),
+            secret_fingerprint: Some(secret.compute_fingerprint()),
         },
         NodeId::Ledger(_) | NodeId::Archive(_) => JoinRole::Ledger,
         NodeId::Worker(_) => JoinRole::Worker {

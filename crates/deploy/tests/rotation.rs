@@ -454,7 +454,6 @@ fn no_old_request_readmits_a_key_that_the_previous_release_retired() {
 }
 
 #[test]
-#[should_panic(expected = "a secret without its first line is accepted")]
 fn a_secret_that_the_previous_release_rotated_needs_its_former_lines() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, _) = create_cluster(directory.path());
@@ -462,11 +461,17 @@ fn a_secret_that_the_previous_release_rotated_needs_its_former_lines() {
     let (_, request) = generate_agent(directory.path(), Some(&lines.join("\n")));
     authority.replace_process(&request).unwrap();
     let (_, request) = generate_agent(directory.path(), Some(&lines[1]));
-    let bank = request.find_bank_with_other_secret(&authority.bundle.read_topology().unwrap());
-    assert!(
-        bank.is_some(),
-        "a secret without its first line is accepted"
-    );
+    let error = (authority.replace_process(&request))
+        .expect_err("a secret without its first line is accepted");
+    assert!(error.to_string().contains("an earlier line"), "{error}");
+
+    // The agent of a bank that records the line's loss can start.
+    let used_until = Some(bulwark_types::time::Timestamp(1));
+    authority.replace_processes(&[request], used_until).unwrap();
+    let record = authority.bundle.read_record().unwrap();
+    record
+        .check_root_secret(BankId(0), &lines[1].parse().unwrap())
+        .unwrap();
 }
 
 #[test]

@@ -4,12 +4,13 @@ use std::time::SystemTime;
 
 use bulwark_types::{
     ids::{BankId, Digest, NodeId},
+    record::ClusterRecord,
     time::Timestamp,
     topology::Topology,
 };
 
 use super::{Authority, record::Certificates};
-use crate::{DeployError, JoinRequest};
+use crate::{DeployError, JoinRequest, JoinRole};
 
 /// Records a loss if `request` has another secret than its bank, or an earlier one was `used_until` a time.
 pub(super) fn record_lost_secret(
@@ -36,6 +37,40 @@ pub(super) fn record_lost_secret(
         (entry.secret_lost_at, entry.lost_secret_used_until) = (Some(now), used_until);
     }
     Ok(())
+}
+
+/// Fails if the secret of `request` has other lines than `record` has pinned. Pins them instead if the secret is
+/// new to its bank in `topology`, or the request `has_lost_secret`.
+pub(super) fn check_secret_lines(
+    topology: &Topology,
+    record: &mut ClusterRecord,
+    request: &JoinRequest,
+    has_lost_secret: bool,
+) -> Result<(), DeployError> {
+    let JoinRole::Bank {
+        verifying_key,
+        secret_fingerprint: Some(fingerprint),
+        ..
+    } = request.role
+    else {
+        return Ok(());
+    };
+    match record.secret_fingerprints.get(&verifying_key) {
+        Some(&pinned) if pinned != fingerprint && !has_lost_secret => {
+            Err(DeployError::Invalid(format!(
+                "an earlier line of the root secret of {} is missing or has changed, which would change job IDs and query budgets; \
+             pass a backup of the file to `keygen --root-secret`, or record the loss with --accept-data-loss --lost-secret-used-until",
+                request.name
+            )))
+        }
+        None if request.find_bank_with_other_secret(topology).is_none() => Ok(()),
+        _ => {
+            record
+                .secret_fingerprints
+                .insert(verifying_key, fingerprint);
+            Ok(())
+        }
+    }
 }
 
 impl Authority {
