@@ -88,7 +88,7 @@ pub fn read_source_config(file: &ConfigFile) -> anyhow::Result<PositionSourceCon
     Ok(agent.positions)
 }
 
-fn build_database_commands(file: &ConfigFile) -> anyhow::Result<PostgresqlCommands> {
+pub fn build_database_commands(file: &ConfigFile) -> anyhow::Result<PostgresqlCommands> {
     let PositionSourceConfig::Postgresql(config) = read_source_config(file)? else {
         bail!(
             "agent.positions.source is not \"postgresql\"; for a CSV book, run `bulwark book check FILE`"
@@ -101,7 +101,7 @@ fn build_database_commands(file: &ConfigFile) -> anyhow::Result<PostgresqlComman
     )?)
 }
 
-pub async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
+async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
     let commands = build_database_commands(file)?;
     let topology = read_topology(&file.config.topology_file)?;
     println!("{}", commands.check_database(&topology).await?);

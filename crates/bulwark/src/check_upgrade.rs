@@ -11,11 +11,12 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bulwark_consensus::STORAGE_DIRECTORY;
 use bulwark_deploy::{Plan, files};
-use bulwark_node::{ConfigFile, agent_config::PositionSourceConfig};
+use bulwark_ledger::ShardEpochs;
+use bulwark_node::{ConfigFile, DATA_LINK, agent_config::PositionSourceConfig};
 use bulwark_types::{
     ids::{BankId, Digest, NodeId, ShardId, compute_sha256},
     keys::RootSecret,
-    record::KeyError,
+    record::{KeyError, RECORD_FILE, SignedRecord},
     topology::Topology,
 };
 
@@ -53,6 +54,25 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
     );
     let (topology, secret) = block_on(async { bulwark_node::check_installed_files(&file.config) })?;
     let mut topology = Topology::clone(&topology);
+    // 1ae7cd0 has none. The authority adopts its cluster during the stop.
+    let has_record = file
+        .config
+        .topology_file
+        .with_file_name(RECORD_FILE)
+        .exists();
+    let store = has_record
+        .then(|| bulwark_node::load_records(&file.config))
+        .transpose()?;
+    let record = store.map(|store| store.get_record());
+    if let Some(directory) = &arguments.node.data_directory
+        && !file.directory.join(DATA_LINK).exists()
+    {
+        println!(
+            "note: install this release's systemd unit, or let the process link {DATA_LINK} in {} to {}",
+            file.directory.display(),
+            directory.display()
+        );
+    }
     if let Some(path) = &arguments.plan {
         let plan = Plan::load(path)?;
         plan.check_settings()?;
@@ -71,7 +91,7 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
     match node {
         NodeId::Ledger(id) | NodeId::Archive(id) => report_result(
             "log and snapshot",
-            check_log(&data_directory, id.shard, &topology),
+            check_log(&data_directory, id.shard, &topology, record.as_ref()),
         ),
         NodeId::Worker(id) => report_result(
             "key files",
@@ -84,7 +104,7 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
             );
             report_result(
                 "root secret",
-                check_root_secret(&data_directory, id.bank, &secret),
+                check_root_secret(&data_directory, id.bank, &secret, record.as_ref()),
             );
             match topology.settings.get_id_schemes() {
                 Ok(_) => {
@@ -104,20 +124,25 @@ pub fn check_upgrade(arguments: &CheckUpgradeArguments) -> Result<()> {
         failed_subjects.join(", ")
     );
     match node {
-        NodeId::Ledger(_) => println!(
+        NodeId::Ledger(_) if !has_record => println!(
             "note: the firewalls must let this replica connect to every agent, and to its shard's workers"
         ),
-        NodeId::Agent(_) => {
+        NodeId::Agent(_) if !has_record => {
             println!("note: the firewalls must let this agent connect to every group's members")
         }
-        NodeId::Worker(_) | NodeId::Archive(_) => {}
+        _ => {}
     }
     println!("{node} is ready for the upgrade");
     Ok(())
 }
 
-/// Reads a copy of the replica's log as `authority adopt` will.
-fn check_log(data_directory: &Path, shard: ShardId, topology: &Topology) -> Result<()> {
+/// Reads a copy of the replica's log as its start will, or without a `record` as `authority adopt` will.
+fn check_log(
+    data_directory: &Path,
+    shard: ShardId,
+    topology: &Topology,
+    record: Option<&SignedRecord>,
+) -> Result<()> {
     ensure!(
         !data_directory
             .join(STORAGE_DIRECTORY)
@@ -138,12 +163,33 @@ fn check_log(data_directory: &Path, shard: ShardId, topology: &Topology) -> Resu
             let name = entry?.file_name();
             fs::copy(source.join(&name), target.join(&name))?;
         }
-        crate::adopt::read_copy(copy.path(), shard, topology).map(drop)
+        let Some(record) = record else {
+            return crate::adopt::read_copy(copy.path(), shard, topology).map(drop);
+        };
+        let epochs = ShardEpochs {
+            shard,
+            record,
+            topology,
+        };
+        let inspection = bulwark_ledger::inspect_replica(epochs, copy.path())?;
+        ensure!(
+            !inspection.is_some_and(|inspection| inspection.has_left),
+            "the replica has consented to a recovery, and this release restores under no earlier consent; finish the recovery with the previous release"
+        );
+        bulwark_ledger::read_logged_facts(copy.path()).map(drop)
     };
     (1..MAX_COPY_COUNT).fold(check_copy(), |result, _| result.or_else(|_| check_copy()))
 }
 
-fn check_root_secret(data_directory: &Path, bank: BankId, secret: &RootSecret) -> Result<()> {
+fn check_root_secret(
+    data_directory: &Path,
+    bank: BankId,
+    secret: &RootSecret,
+    record: Option<&SignedRecord>,
+) -> Result<()> {
+    if let Some(record) = record {
+        return Ok(record.check_root_secret(bank, secret)?);
+    }
     let content = match fs::read(data_directory.join(SECRET_KEYS_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,
@@ -172,6 +218,8 @@ fn check_positions(
     topology: &Topology,
     next_book: Option<&Path>,
 ) -> Result<()> {
+    let has_sibling =
+        matches!(file.config.node, NodeId::Agent(id) if topology.get_agent_count(id.bank) > 1);
     let directory = tempfile::tempdir()?;
     file.config.topology_file = directory.path().join("topology.json");
     files::write_json(&file.config.topology_file, topology, files::Access::Public)?;
@@ -181,7 +229,17 @@ fn check_positions(
             book::check_book(next_book.unwrap_or(&present_book), Some(file), None)
         }
         _ if next_book.is_some() => bail!("--book needs agent.positions.source = \"csv\""),
-        PositionSourceConfig::Postgresql(_) => block_on(book::check_database(&file)),
+        PositionSourceConfig::Postgresql(_) => block_on(async {
+            let commands = book::build_database_commands(&file)?.allow_former_change_log();
+            println!("{}", commands.check_database(topology).await?);
+            Ok(())
+        }),
+        PositionSourceConfig::None { .. } if has_sibling => {
+            println!(
+                "note: with source = \"none\", this agent contributes only if the bank's newest book has no loans"
+            );
+            Ok(())
+        }
         _ => Ok(()),
     }
 }

@@ -93,6 +93,8 @@ struct SourceContext {
     newest_as_of: Arc<NewestAsOfFile>,
     /// Leaves `data_directory` unchanged.
     is_dry_run: bool,
+    /// Reads the book without a change log of another release, instead of refusing it.
+    allows_former_change_log: bool,
 }
 
 impl SourceContext {
@@ -139,6 +141,7 @@ impl SourceContext {
             future_books: FutureBookFile::open(data_directory)?,
             newest_as_of: NewestAsOfFile::open(data_directory)?.into(),
             is_dry_run: false,
+            allows_former_change_log: false,
         })
     }
 

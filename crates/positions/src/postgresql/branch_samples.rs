@@ -15,10 +15,7 @@ use super::{
     SourceContext, catalog::format_array, connection::Connection, copy::parse_id_line,
     error::QueryError, layout::Layout, units::check_means,
 };
-use crate::{
-    Book, LoanKey,
-    config::{ExpectedMeans, PostgresqlMode},
-};
+use crate::{Book, LoanKey, config::ExpectedMeans};
 
 /// The pages of a larger table are sampled.
 const MAX_SAMPLE_BYTE_COUNT: f64 = 8e6;
@@ -50,6 +47,7 @@ impl Sample {
 }
 
 /// By the index of the branch. One without expected means has no sample.
+#[derive(Default)]
 pub struct BranchSamples(Vec<Option<Sample>>);
 
 impl BranchSamples {
@@ -59,6 +57,7 @@ impl BranchSamples {
         context: &SourceContext,
         layout: &Layout,
         book: &Book,
+        has_change_log: bool,
     ) -> Result<Self> {
         let config = &context.config;
         let is_branch = |name: &String| {
@@ -92,12 +91,12 @@ impl BranchSamples {
             let byte_count: f64 =
                 connection.query_rows(SIZE_QUERY, &[&oids]).await?[0].try_get(0)?;
             let percentage = (100.0 * MAX_SAMPLE_BYTE_COUNT / byte_count).min(100.0);
-            let query = match config.mode {
-                PostgresqlMode::Follow => format!(
+            let query = match has_change_log {
+                true => format!(
                     "SELECT {}.sample_branch({index}, {percentage})",
                     config.change_log_schema
                 ),
-                PostgresqlMode::Snapshots => branch.format_sample_query(&percentage.to_string()),
+                false => branch.format_sample_query(&percentage.to_string()),
             };
             let mut sample = Sample {
                 table_name: name.clone(),

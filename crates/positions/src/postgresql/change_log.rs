@@ -47,6 +47,13 @@ const OBJECT_QUERY: &str = "
     SELECT to_regclass($1 || '.loan_changes')::oid,
         ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace($1) ORDER BY oid)";
 
+/// The schema, and the `format_version` of its change log.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the change log in the schema {0} is of another release: its format_version is {1}, expected {FORMAT_VERSION}; {INSTALL_ADVICE}"
+)]
+pub struct FormerChangeLog(String, Value);
+
 /// The change log that a relation needs.
 pub struct ChangeLog<'a> {
     layout: &'a Layout,
@@ -360,8 +367,7 @@ impl<'a> ChangeLog<'a> {
         let installed: Value = serde_json::from_str(row.get(0).unwrap_or_default())?;
         ensure!(
             installed["format_version"] == FORMAT_VERSION,
-            "the change log in the schema {schema} is of another release: its format_version is {}, expected {FORMAT_VERSION}; {INSTALL_ADVICE}",
-            installed["format_version"]
+            FormerChangeLog(schema.into(), installed["format_version"].clone())
         );
         for (name, expected) in self.build_definition().as_object().into_iter().flatten() {
             ensure!(

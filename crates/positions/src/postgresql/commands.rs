@@ -45,6 +45,13 @@ impl PostgresqlCommands {
         })))
     }
 
+    /// Makes a change log of another release a note of [`Self::check_database`], which then checks everything else.
+    pub fn allow_former_change_log(mut self) -> Self {
+        let context = Arc::get_mut(&mut self.0).expect("no command is running");
+        context.allows_former_change_log = true;
+        self
+    }
+
     /// An agent repeats its health check until a slow name server has answered, so this waits for that.
     async fn check_hosts(&self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
         join_all(self.0.hosts.list.iter().map(Host::resolve_name)).await;

@@ -14,7 +14,7 @@ use tokio::{
 use super::{
     SourceContext,
     branch_samples::BranchSamples,
-    change_log::ChangeLog,
+    change_log::{ChangeLog, FormerChangeLog},
     changes::Cursor,
     connection::{
         Connection, DISABLE_TRANSACTION_TIMEOUT, READ_COMMITTED, SERVER_STATE_QUERY, ServerState,
@@ -155,24 +155,32 @@ async fn read_snapshot(
     let mut installation = None;
     if config.mode == PostgresqlMode::Follow {
         let change_log = ChangeLog::derive(&connection, &layout, config).await?;
-        let (fingerprint_query, strategy) = change_log
-            .check_installation(&connection, &config.relation)
-            .await?;
-        let row = connection.query_row(&fingerprint_query).await?;
-        let fingerprint = row.get(0).unwrap_or_default().to_owned();
         notes = change_log.list_notes();
-        if strategy == ReadStrategy::AllLoans {
-            notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and both sides of each join, and run the SQL of `bulwark book print-sql` again".into());
+        match change_log
+            .check_installation(&connection, &config.relation)
+            .await
+        {
+            Err(error) if context.allows_former_change_log && error.is::<FormerChangeLog>() => {
+                notes.push(format!("during the stop: {error}"))
+            }
+            result => {
+                let (fingerprint_query, strategy) = result?;
+                let row = connection.query_row(&fingerprint_query).await?;
+                let fingerprint = row.get(0).unwrap_or_default().to_owned();
+                if strategy == ReadStrategy::AllLoans {
+                    notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and both sides of each join, and run the SQL of `bulwark book print-sql` again".into());
+                }
+                let query = format!("SELECT {}.has_loan_id_indexes()", config.change_log_schema);
+                let checks_indexes = connection.query_row(&query).await?.get(0) == Some("t");
+                installation = Some((
+                    fingerprint_query,
+                    fingerprint,
+                    change_log.list_reload_causes(),
+                    strategy,
+                    checks_indexes,
+                ));
+            }
         }
-        let query = format!("SELECT {}.has_loan_id_indexes()", config.change_log_schema);
-        let checks_indexes = connection.query_row(&query).await?.get(0) == Some("t");
-        installation = Some((
-            fingerprint_query,
-            fingerprint,
-            change_log.list_reload_causes(),
-            strategy,
-            checks_indexes,
-        ));
     }
     if !layout.has_independent_control {
         notes.push("the control relation reads the loans' own tables, so it cannot show that those are half loaded".into());
@@ -187,7 +195,25 @@ async fn read_snapshot(
     connection
         .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
         .await?;
-    let branch_samples = BranchSamples::read(&connection, context, &layout, &book).await?;
+    let branch_samples =
+        BranchSamples::read(&connection, context, &layout, &book, installation.is_some());
+    let branch_samples = match branch_samples.await {
+        // Only the next change log reads the branches with its owner's rights.
+        Err(error)
+            if config.mode == PostgresqlMode::Follow
+                && installation.is_none()
+                && error.is::<QueryError>() =>
+        {
+            notes.push(format!(
+                "until the change log is installed again: {error:#}"
+            ));
+            connection
+                .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
+                .await?;
+            BranchSamples::default()
+        }
+        result => result?,
+    };
     // The lock does not cover a partition that was attached after it.
     let dependencies = layout.relation.list_dependencies(&connection).await?;
     ensure!(

@@ -82,3 +82,30 @@ fn unit_of_a_large_table_is_checked_by_a_sample() {
         .open_source(&format!("{MEANS}{CARD_MEANS}"))
         .assert_balance(APPLICANT, 24_000_000);
 }
+
+#[test]
+fn upgrade_check_names_a_wrong_unit_beside_the_former_change_log() {
+    let server = start_united_server(100);
+    server.run_sql(r#"UPDATE bulwark.change_log_state SET definition = '{"format_version": 2}'"#);
+    let check_upgrade = || {
+        let commands = server
+            .build_commands(MEANS)
+            .unwrap()
+            .allow_former_change_log();
+        (build_runtime().block_on(commands.check_database(&build_topology(&["9{9}"]))))
+            .map_err(|error| error.to_string())
+    };
+    assert_contains(
+        &server.check_database(MEANS).unwrap_err(),
+        "is of another release",
+    );
+    server.run_sql("GRANT SELECT (id) ON loans, cards TO bulwark");
+    assert_contains(
+        &check_upgrade().unwrap(),
+        "note: during the stop: the change log",
+    );
+    server.run_sql(ADD_CARDS);
+    assert_contains(&check_upgrade().unwrap_err(), WRONG_UNIT);
+    server.run_sql("REVOKE ALL ON loans, cards FROM bulwark");
+    assert_contains(&check_upgrade().unwrap(), "cannot check the unit");
+}

@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Command};
 use bulwark_types::{ids::compute_sha256, keys::RootSecret};
 
 use super::{RELEASES, extract_with_record};
-use crate::support::{Workspace, run_command, run_successfully};
+use crate::support::{Workspace, build_small_options, run_command, run_successfully};
 
 /// The certificates of a fixture have expired, unlike those of a running cluster.
 async fn extract_with_valid_certificates(release: &str) -> Workspace {
@@ -131,4 +131,47 @@ async fn each_obstacle_is_named() {
     assert_not_ready(&workspace, "ledger-0-1", "", "a restore is unfinished").await;
     edit_file("ledger-0-0/data/raft/snapshot.v1", |bytes| bytes[100] ^= 1);
     assert_not_ready(&workspace, "ledger-0-0", "", "FAILED: log and snapshot").await;
+}
+
+#[tokio::test]
+async fn processes_are_ready_after_every_change_of_the_shards() {
+    for name in ["grown", "shrunk", "recovered"] {
+        let (workspace, _) = extract_with_record(&format!("28eb9ef9/{name}")).await;
+        let cluster = bulwark_deploy::LocalCluster::open(&workspace.join("cluster")).unwrap();
+        for process in cluster.get_manifest().processes {
+            let arguments = format!("check-upgrade --config {}", process.config_file.display());
+            let output = run_successfully(&workspace, &arguments).await;
+            assert!(!output.contains("firewalls"), "{output}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_obstacle_of_a_cluster_with_a_record_is_named() {
+    let workspace = extract_with_valid_certificates("28eb9ef9").await;
+    let consent = "ledger consent --config cluster/ledger-0-0/node.toml --backup backup --output consent.json --accept-data-loss";
+    run_successfully(&workspace, consent).await;
+    assert_not_ready(&workspace, "ledger-0-0", "", "finish the recovery").await;
+
+    let pin = format!(
+        "authority pin-root-secret bank-00 {} --directory cluster/authority",
+        "11".repeat(32)
+    );
+    run_successfully(&workspace, &pin).await;
+    run_successfully(
+        &workspace,
+        "install --bundle cluster/authority/public cluster/bank-00",
+    )
+    .await;
+    assert_not_ready(&workspace, "bank-00", "", "an earlier line of root-secret").await;
+
+    let _other =
+        bulwark_deploy::LocalCluster::create(&workspace.join("other"), &build_small_options())
+            .unwrap();
+    fs::copy(
+        workspace.join("other/bank-01/cluster-record.json"),
+        workspace.join("cluster/bank-01/data/cluster-record.json"),
+    )
+    .unwrap();
+    assert_not_ready(&workspace, "bank-01", "", "another cluster").await;
 }
