@@ -176,7 +176,7 @@ fn check_log(
             !inspection.is_some_and(|inspection| inspection.has_left),
             "the replica has consented to a recovery, and this release restores under no earlier consent; finish the recovery with the previous release"
         );
-        bulwark_ledger::read_logged_facts(copy.path()).map(drop)
+        bulwark_ledger::read_logged_facts(copy.path(), shard).map(drop)
     };
     (1..MAX_COPY_COUNT).fold(check_copy(), |result, _| result.or_else(|_| check_copy()))
 }
