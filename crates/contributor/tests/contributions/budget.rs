@@ -288,3 +288,19 @@ async fn borrower_has_one_budget_through_every_change_of_templates() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn job_that_reaches_agents_with_different_templates_costs_one_unit() {
+    let (mut agent, mut answers) = (TestAgent::start(), Vec::new());
+    for job in 0..4 {
+        let checks = [agent.build_check(1, job)];
+        for templates in [&["b-9", "9"][..], &["b-9"]] {
+            agent.declare_templates(templates);
+            answers.extend(agent.collect_rows(&checks).await);
+        }
+    }
+    assert_eq!(
+        answers,
+        [[Contributed; 6].as_slice(), &[EXHAUSTED; 2]].concat()
+    );
+}
