@@ -8,7 +8,7 @@
 
 **Fix.** A boot counts every entry as committed that a later stored entry certifies. [Unique ballots](repeated-restore-restarts-epoch.md) cover the case in which the same leader wins again.
 
-**Test.** `a_restarted_survivor_of_a_rollback_keeps_its_log`.
+**Test.** `a_restarted_survivor_of_a_rollback_keeps_its_log`. It failed without the fix.
 
 **Limit.** The commit of the log's last entries is on no disk. A rollback that loses only those, about 100 ms, is noticed by the agents alone.
 

@@ -213,6 +213,7 @@ impl Replica {
         abandoned_shards: BTreeSet<ShardId>,
     ) -> Result<()> {
         let (epochs, directory) = (self.get_epochs(), self.find_data_directory()?);
+        let _lock = bulwark_ledger::lock_stopped_replica(&self.config.identity_directory)?;
         let key_file = self.config.identity_directory.join(TLS_KEY_FILE);
         let key_pem = std::fs::read(&key_file)
             .with_context(|| format!("cannot read {}", key_file.display()))?;

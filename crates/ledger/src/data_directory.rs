@@ -59,7 +59,8 @@ pub(crate) fn lock_data_directory(data_directory: &Path) -> Result<File> {
     Ok(directory)
 }
 
-pub(crate) fn lock_stopped_replica(data_directory: &Path) -> Result<File> {
+/// Fails if a replica or another command uses `data_directory`, and keeps them out until the result is dropped.
+pub fn lock_stopped_replica(data_directory: &Path) -> Result<File> {
     let directory = create_directory(data_directory)?;
     (directory.try_lock()).context("the replica or another command is running; stop it first")?;
     Ok(directory)

@@ -30,7 +30,9 @@ pub use adoption::{check_released_identity, read_logged_facts};
 pub use archive::run_archive;
 pub use backup::{consent_to_recovery, create_backup, inspect_backup, restore_backup};
 pub use batch_network::BatchNetwork;
-pub use data_directory::{Inspection, RELEASED_RESTORE_MARKER, inspect_replica};
+pub use data_directory::{
+    Inspection, RELEASED_RESTORE_MARKER, inspect_replica, lock_stopped_replica,
+};
 pub use epoch::{EpochError, ShardEpochs};
 pub use export_source::ExportSource;
 pub use format::FormatError;

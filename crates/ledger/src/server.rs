@@ -60,6 +60,8 @@ pub fn initialize(data_directory: &Path) -> Result<()> {
 /// ahead of a heartbeat, and replication wakes no thread that would only look for work to steal.
 pub async fn run(context: NodeContext) -> Result<()> {
     let _lock = lock_data_directory(&context.config.data_directory)?;
+    // A consent takes this one too, since its operator can name another data directory.
+    let _identity_lock = lock_data_directory(&context.config.identity_directory)?;
     let client_runtime = Builder::new_multi_thread()
         .worker_threads(CLIENT_THREAD_COUNT)
         .thread_name("ledger-clients")

@@ -566,6 +566,9 @@ async fn each_consent_permits_one_restore_in_its_own_directory() {
     desk.run_check("certifying", &build_request("certifying"))
         .await;
     back_up_replica(&cluster, 0, 0, "backup").await;
+    fs::create_dir(directory.join("other")).unwrap();
+    let consent = "ledger consent --config ledger-0-0/node.toml --data-directory other --backup backup --output consent.json --accept-data-loss";
+    assert_refused(directory, consent, &["is running"]).await;
     erase_shard(&cluster, 0);
     // The shard has not served after the first, and the founders consent to the same copy again.
     for _ in 0..2 {
