@@ -8,6 +8,6 @@
 
 **Fix.** Both are refused. Adoption records the IDs of those recoveries, and a copy of epoch 0 must have them all. The adoption itself has read a later copy, so one exists.
 
-**Test.** `a_backup_from_before_a_restore_of_an_early_release_is_refused`, on constructed logs. No pinned release has such a restore.
+**Test.** `a_backup_from_before_a_restore_of_an_early_release_is_refused`, on constructed logs. No pinned release has such a restore. It was not run without the fix.
 
 **Cost.** The restored backup and its ancestors can no longer be used. A cluster that 28eb9ef9 has adopted has the check only after a second adoption.

@@ -8,6 +8,6 @@
 
 **Fix.** While an import is missing, the heir serves nothing, so only the import decides who leads. A leader without the addresses hands over to a replica from before the removal, which does not hand back.
 
-**Test.** `heir_imports_the_shard_if_only_its_leader_has_installed_a_premature_removal`.
+**Test.** `heir_imports_the_shard_if_only_its_leader_has_installed_a_premature_removal`. Seen to fail on 28eb9ef9.
 
 **Cost.** None.

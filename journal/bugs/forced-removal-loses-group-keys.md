@@ -8,6 +8,6 @@
 
 **Fix.** `remove-shard --force` puts them into the record, from `--key-set`, exactly as `recover-shard` does.
 
-**Test.** `premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operators`.
+**Test.** `premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operators`. Seen to fail on 28eb9ef9.
 
 **Cost.** The command needs an agent's key set, unless the agents are beside the authority's directory.

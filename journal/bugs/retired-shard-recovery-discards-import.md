@@ -8,6 +8,6 @@
 
 **Fix.** `recover-shard` needs a status for a retired shard. It refuses if the import is complete, and names `remove-shard`, which loses nothing. After three consents the shard exports no more, so such a status stays true. `--force` is the explicit consent to the loss.
 
-**Test.** `removal_brings_back_no_job_that_a_recovery_of_the_retired_shard_has_lost`, which now needs `--force`.
+**Test.** `removal_brings_back_no_job_that_a_recovery_of_the_retired_shard_has_lost`, which now needs `--force`. Seen to fail on 28eb9ef9.
 
 **Cost.** A script that recovers a retired shard needs one of the two options.

@@ -13,6 +13,6 @@ While any report stands, no agent of a bank gets an answer if that bank had a jo
 **What stays, and why.** Add to both histories that the workers have restarted, or are down. P1 covers a restart of everything, and the loss of a group, so the plain restart must still give the expiry, and the two are equal again.
 Storing the entry at the workers would add an fsync to every result, and only move the bound: their disks can be among the lost. In general, whoever has stored the result can be absent, and P2 and P4 forbid waiting for it.
 
-**Tests.** `a_running_worker_keeps_a_rollbacks_expiry_from_a_sibling` and `a_sibling_gets_no_answer_while_a_report_disputes_an_outcome`. `a_rollback_without_a_running_witness_gives_no_second_result` is an expected failure.
+**Tests.** `a_running_worker_keeps_a_rollbacks_expiry_from_a_sibling` and `a_sibling_gets_no_answer_while_a_report_disputes_an_outcome`. `a_rollback_without_a_running_witness_gives_no_second_result` is an expected failure. The first was seen to fail on 28eb9ef9.
 
 **Cost.** About 20 bytes in each response to a worker. A worker that lies can stop its shard's banks until a recovery, which is less than it could already do.

@@ -8,7 +8,7 @@
 
 **Fix.** A declared copy lists the intervals between its leaders' entries. A rollback's lost entries lie inside one, so a backup whose time does is abandoned. That needs no agent's report, and works for logs of 28eb9ef9.
 
-**Tests.** `a_copy_with_entries_that_a_rollback_has_lost_is_refused` and `a_backup_with_entries_that_a_rollback_has_lost_is_abandoned`.
+**Tests.** `a_copy_with_entries_that_a_rollback_has_lost_is_refused` and `a_backup_with_entries_that_a_rollback_has_lost_is_abandoned`. The second was seen to fail on 28eb9ef9.
 
 **Limit.** The list has the 64 longest intervals, and always that of a reported rollback. A declaration of 28eb9ef9 has none.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A log that ends with that entry counts as the copy that it was restored from. An older copy is still refused, since this replica has the newer one.
 
-**Test.** `each_consent_permits_one_restore_in_its_own_directory`.
+**Test.** `each_consent_permits_one_restore_in_its_own_directory`. Seen to fail on 28eb9ef9.
 
 **Cost.** None.
