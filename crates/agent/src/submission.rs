@@ -91,11 +91,14 @@ fn answer_retry(
     }
 }
 
-/// Returns whether retention can free the key of `record` before `deadline`, until which a delayed attempt is admitted.
-fn may_be_deleted_before(record: &JobRecord, deadline: Timestamp, view: &ShardView) -> bool {
-    let earliest_decision = (record.header.deadline).subtract_ms((*TIMEOUT_RANGE_MS.end()).into());
-    let retention_seconds = view.configuration.settings.retention_seconds;
-    record.header.deadline < deadline
+/// Returns whether retention can free the key of a job with `job_deadline` before `deadline`, until which a delayed attempt is admitted.
+fn may_be_deleted_before(
+    job_deadline: Timestamp,
+    deadline: Timestamp,
+    retention_seconds: Option<u64>,
+) -> bool {
+    let earliest_decision = job_deadline.subtract_ms((*TIMEOUT_RANGE_MS.end()).into());
+    job_deadline < deadline
         && retention_seconds
             .is_some_and(|seconds| earliest_decision.add_ms(1000 * seconds) < deadline)
 }
@@ -143,6 +146,7 @@ impl Submission {
             Ok(submission) => submission,
             Err(error) => return self.find_saved_job(shard).await.unwrap_or(Err(error)),
         };
+        let retention_seconds = view.configuration.settings.retention_seconds;
         let (job_id, deadline) = (submission.header.job_id, submission.header.deadline);
         let request_key = agent.get_secret().derive_request_key(&submission.header);
         tracing::debug!(target: "timeline", job = %job_id, submission_id = %self.job_id, "check sent");
@@ -154,7 +158,9 @@ impl Submission {
                 // The job of an earlier request has another ID.
                 if record.header.job_id == job_id {
                     agent.metrics.record_new_job(&record, shard);
-                } else if *had_unknown_outcome && may_be_deleted_before(&record, deadline, &view) {
+                } else if *had_unknown_outcome
+                    && may_be_deleted_before(record.header.deadline, deadline, retention_seconds)
+                {
                     return Err(LedgerError::RefusedAfterUnknownOutcome.into());
                 }
                 Ok(*record)
@@ -243,6 +249,27 @@ impl Submission {
             is_consortium_wide: check.is_consortium_wide,
             request: &check.request,
             reference: check.reference.as_deref(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_job_is_final_unless_retention_can_end_before_the_deadline() {
+        let job_deadline = Timestamp(1_000_000);
+        for (delay_ms, retention_seconds, expected) in [
+            (86_400_000, None, false),
+            (5000, Some(86_400), false),
+            (0, Some(1), false),
+            (5000, Some(1), true),
+            (86_400_000, Some(86_400), true),
+        ] {
+            let deadline = job_deadline.add_ms(delay_ms);
+            let result = may_be_deleted_before(job_deadline, deadline, retention_seconds);
+            assert_eq!(result, expected, "{delay_ms} ms, {retention_seconds:?}");
         }
     }
 }
