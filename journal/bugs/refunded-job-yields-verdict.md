@@ -15,4 +15,6 @@ that its member has seen. The job keeps its unit of query budget, so only the fe
 | Never accept such a group | A bank that operates a member of each available group could run no check, as in any shard of one group. |
 | A second mask, which the ledger releases with the commit | It needs a new receipt revision and a new step of the protocol, and a submitter that also hosts a replica still has it. |
 
+A [second attempt](../verdict-after-commit.md) found the same leak at the leading replica, and a design that would close both.
+
 **Test.** `expired_job_shows_no_verdict_to_a_submitter_that_operates_a_member` in `crates/worker/tests/dropouts.rs` is expected to fail.
