@@ -13,7 +13,7 @@ use bulwark_messages::{
     ledger_api::{Directory, GroupStatus},
     worker_keys::ShardConfiguration,
 };
-use bulwark_transport::RecordStore;
+use bulwark_transport::{MAX_CALL_COUNT, RecordStore};
 use bulwark_types::{
     expiry_clock::ExpiryClock,
     ids::{Digest, GroupId, SeedTableId, ShardId},
@@ -22,7 +22,7 @@ use bulwark_types::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
@@ -80,6 +80,8 @@ pub struct Shard {
     pub ledger: Ledger,
     view: watch::Sender<Option<Arc<ShardView>>>,
     refresh_requested: Notify,
+    /// One for each check that waits for the leader. They leave a quarter of the link's calls to other requests.
+    pub check_permits: Semaphore,
     pub late_agents: LateAgents,
     pub reachability: Reachability,
     /// For the next heartbeat.
@@ -97,6 +99,7 @@ impl Shard {
             ledger,
             view: watch::Sender::default(),
             refresh_requested: Notify::new(),
+            check_permits: Semaphore::new(MAX_CALL_COUNT / 4 * 3),
             late_agents: LateAgents::default(),
             reachability: Reachability::default(),
             unreported_submissions: Mutex::default(),

@@ -7,6 +7,7 @@ mod claims;
 
 use std::{sync::Arc, time::Duration};
 
+use bulwark_admission::RETRY_AFTER_MS;
 use bulwark_messages::ledger_api::JobRecord;
 use bulwark_submitter::NewCheck;
 use bulwark_types::{
@@ -131,10 +132,15 @@ impl Submission {
     /// Sets `had_unknown_outcome` if a call that got no answer may still save the job.
     async fn send_check(&self, shard: &Shard, had_unknown_outcome: &mut bool) -> SubmitResult {
         let (agent, view) = (&self.agent, self.get_view(shard).await?);
+        let permit = shard.check_permits.try_acquire();
         let submission = self.select_policy().and_then(|policy| {
             self.check_membership(shard, &view)?;
             (self.check.request.application.check_new_loan(&policy.rules))
                 .map_err(|error| SubmitError::InvalidField(error.into()))?;
+            if permit.is_err() {
+                let retry_after_ms = RETRY_AFTER_MS;
+                return Err(SubmitError::Overloaded { retry_after_ms });
+            }
             Ok(agent.submitter.build_submission(
                 &agent.get_topology(),
                 &agent.get_secret(),

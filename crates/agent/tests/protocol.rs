@@ -221,3 +221,23 @@ async fn account_that_spans_a_restore_has_the_new_recovery_id() {
     let (_, body) = read_across_restore("/v1/account").await;
     assert_eq!(body["recovery_id"], "0000000000000007", "{body}");
 }
+
+#[tokio::test]
+async fn checks_that_would_fill_the_link_to_the_leader_get_429() {
+    let mut world = TestWorld::start().await;
+    let mut open_calls = Vec::new();
+    while open_calls.len() < bulwark_transport::MAX_CALL_COUNT / 4 * 3 {
+        let indexes = open_calls.len()..open_calls.len() + 64;
+        let responses =
+            Vec::from_iter(indexes.map(|index| world.post_check(&format!("{index}"), "bank-01")));
+        for _ in &responses {
+            open_calls.push(world.receive_submission().await.1);
+        }
+        responses.iter().for_each(|response| response.abort());
+    }
+    let response = world.post_check("excess", "bank-01");
+    let call = world.receive_ledger_call().await;
+    assert!(matches!(call.request, BankRequest::FindSubmission { .. }));
+    call.respond(BankResponse::NotFound);
+    assert_eq!(response.await.unwrap().0, 429);
+}

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Most calls in flight on one link.
-pub(crate) const MAX_CALL_COUNT: usize = 16_384;
+pub const MAX_CALL_COUNT: usize = 16_384;
 /// A queue holds this many frames of the largest size.
 const QUEUE_CAPACITY_FACTOR: usize = 4;
 /// A batch ends at this many bytes, so that the frames behind it can still be cancelled.
