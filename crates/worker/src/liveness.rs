@@ -154,6 +154,12 @@ impl Liveness {
                 .all(|member| self.is_heard_by(members, member))
     }
 
+    /// Returns whether three of `members` all hear each other, as the members of a plan must.
+    pub(crate) fn has_connected_quorum(&self, members: MemberSet) -> bool {
+        (members.list_subsets())
+            .any(|set| set.is_quorum() && set.iter().all(|member| self.is_heard_by(set, member)))
+    }
+
     /// Returns whether all `listeners` report that they hear `member`.
     pub(crate) fn is_heard_by(&self, listeners: MemberSet, member: u8) -> bool {
         (listeners.iter()).all(|listener| {

@@ -257,3 +257,25 @@ fn member_that_cannot_send_to_guests_loses_its_seat() {
         world.assert_no_double_work(500);
     }
 }
+
+#[test]
+fn group_without_three_connected_members_lets_its_rows_lapse_and_is_unavailable() {
+    let mut world = World::start(16, 1);
+    (world.job_timeout_ms, world.collects_again) = (20_000, false);
+    for offset in [1, 2] {
+        world.kill_worker(world.get_follower(offset));
+    }
+    world.run_for(to_duration(1000));
+    let link = [3, 4].map(|offset| world.get_follower(offset));
+    world.filter = Box::new(move |sender, recipient, _| {
+        !(link.contains(&sender) && link.contains(&recipient))
+    });
+    world.submit_job();
+    world.run_for(to_duration(3000));
+    let log = &world.ledger.log;
+    assert_eq!(log.state.list_collectable_jobs().count(), 1);
+    assert!(!(log.state.list_group_statuses(log.now)).any(|status| status.is_available));
+
+    world.filter = Box::new(|_, _, _| true);
+    world.check_verdicts();
+}

@@ -43,3 +43,52 @@ fn member_that_stalls_the_start_of_every_epoch_loses_its_seat() {
         world.assert_no_double_work(3000);
     }
 }
+
+#[test]
+fn recovered_member_takes_the_seat_of_a_guest_that_stalls() {
+    let mut world = World::start_with_pool(5, 2, 128);
+    let member = world.get_follower(2);
+    world.filter = Box::new(move |sender, _, message| sender != member || !message.is_bulk());
+    world.run_load(to_duration(3000));
+    let slow_members = world.get_status(world.get_coordinator()).slow_members;
+    assert_eq!(slow_members, MemberSet::from_member(member.member));
+
+    // One guest is left, and it answers only requests.
+    let guest = (world.nodes.keys().copied())
+        .find(|&id| world.get_status(id).guest_seat_count > 0)
+        .unwrap();
+    world.filter = Box::new(move |sender, recipient, message| {
+        sender.group == recipient.group
+            || ([sender, recipient].contains(&guest) && !message.is_bulk())
+    });
+    world.run_load(to_duration(20_000));
+    let status = world.get_status(world.get_coordinator());
+    assert_eq!(status.slow_members, MemberSet::default());
+    world.assert_no_double_work(500);
+}
+
+#[test]
+fn third_slow_member_loses_its_seat_to_a_recovered_one() {
+    for offsets in [[1, 2, 3], [4, 3, 1]] {
+        let mut world = World::start_with_pool(6, 2, 128);
+        let members = offsets.map(|offset| world.get_follower(offset));
+        let delay_members = |world: &mut World, members: &[_], delay_ms| {
+            for &member in members {
+                world.get_node(member).send_delay = to_duration(delay_ms);
+            }
+        };
+        delay_members(&mut world, &members[..2], 150);
+        world.run_load(to_duration(3000));
+        assert_eq!(
+            world.get_status(world.get_coordinator()).slow_members.len(),
+            2
+        );
+        delay_members(&mut world, &members[..2], 0);
+        world.run_load(to_duration(1000));
+        delay_members(&mut world, &members[2..], 150);
+        world.run_load(to_duration(3000));
+        let slow_members = world.get_status(world.get_coordinator()).slow_members;
+        assert!(slow_members.contains(members[2].member), "{slow_members:?}");
+        world.assert_no_double_work(1500);
+    }
+}

@@ -2,6 +2,9 @@
 
 mod support;
 
+use std::mem;
+
+use bulwark_types::policy::{Policy, PolicyFile};
 use support::{World, get_member, to_duration};
 
 #[test]
@@ -82,4 +85,26 @@ fn ledger_failover_on_a_distant_network_keeps_the_coordinator() {
     world.get_node(coordinator).is_cut_off_from_ledger = false;
     world.run_for(to_duration(1000));
     assert_eq!(world.get_term(), 1);
+}
+
+#[test]
+fn remainders_that_fit_only_a_small_policy_displace_no_pool() {
+    let mut world = World::start(7, 1);
+    let mut file = PolicyFile::default();
+    file.rules.scenarios.truncate(1);
+    file.rules.min_passed_scenarios = 1;
+    // The members release this job, but the coordinator has seen its size.
+    let policy = mem::replace(&mut world.policy, Policy::new(file).unwrap());
+    world.submit_job();
+    world.run_for(to_duration(500));
+    world.policy = policy;
+    world.jobs.clear();
+    for _ in 0..16 {
+        world.pause_worker(world.get_follower(2), to_duration(600));
+        world.run_load(to_duration(6000));
+    }
+    let counters = world.get_status(world.get_coordinator()).counters;
+    let max_count = 32 * world.policy.count_blocks();
+    assert!(counters.discarded_block_count < max_count, "{counters:?}");
+    world.check_verdicts();
 }

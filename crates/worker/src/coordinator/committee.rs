@@ -269,14 +269,23 @@ impl Committee {
         member.filter(|_| has_failed)
     }
 
-    /// Starts an epoch without the slow and the recently suspected members, or with them if no guests are found.
-    fn form_committee(&mut self, context: &mut Context, liveness: &Liveness) {
-        let own_member = context.id.member;
+    fn find_fast_clique(&self, context: &Context, liveness: &Liveness) -> MemberSet {
         let fast_members = MemberSet::ALL
             - self.slow_members.get_members()
             - liveness.get_recent_suspects(context);
-        let fast_clique = liveness.find_clique(own_member, fast_members);
-        self.main = self.create_epoch(context, liveness, fast_clique, Search::Fill, None);
+        liveness.find_clique(context.id.member, fast_members)
+    }
+
+    /// Starts an epoch without the slow and the recently suspected members, or with them if no guests are found.
+    /// After a stall, a seat goes to the member or guest that was found slow least recently.
+    fn form_committee(&mut self, context: &mut Context, liveness: &Liveness) {
+        let (own_member, fast_clique) =
+            (context.id.member, self.find_fast_clique(context, liveness));
+        let search = (self.slow_members)
+            .find_oldest_penalty(liveness.find_clique(own_member, MemberSet::ALL))
+            .filter(|_| self.stall_count > 0)
+            .map_or(Search::Fill, |(end_time, _)| Search::FillBefore(end_time));
+        self.main = self.create_epoch(context, liveness, fast_clique, search, None);
         if self.main.is_none()
             && (!fast_clique.is_quorum() || self.guests.is_search_exhausted(context))
         {
@@ -301,10 +310,19 @@ impl Committee {
         let trial_members = (candidates.iter())
             .map(|member| members | MemberSet::from_member(member))
             .find(|&members| self.trial.is_none() && liveness.is_clique(members));
-        let fast_members = Some(members - self.slow_members.get_members())
+        let seated_fast_members = members - self.slow_members.get_members();
+        let fast_members = Some(seated_fast_members)
             .filter(|members| members.is_quorum() && members.contains(context.id.member))
             .unwrap_or(members);
-        if let Some(members) = trial_members {
+        // No guest can replace one of three members, and a trial would run at the slow one's speed.
+        if !seated_fast_members.is_quorum()
+            && let clique = self.find_fast_clique(context, liveness)
+            && clique.len() >= members.len()
+        {
+            if let Some(epoch) = self.create_epoch(context, liveness, clique, Search::Fill, slot) {
+                (self.main, self.trial) = (Some(epoch), None);
+            }
+        } else if let Some(members) = trial_members {
             let slot = slot.map(|slot| !slot);
             self.trial = self.create_epoch(context, liveness, members, Search::Fill, slot);
         } else if fast_members == members && !self.guests.can_improve() {

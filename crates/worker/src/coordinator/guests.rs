@@ -30,6 +30,8 @@ const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) enum Search {
     /// Seats are empty: the seated guests stay, and any worker is better than none.
     Fill,
+    /// Like [`Self::Fill`], except for the workers whose penalties end after this time.
+    FillBefore(Duration),
     /// The epoch can continue: only an idle worker replaces a slow member, or a slow or loaded guest.
     Improve,
 }
@@ -186,10 +188,15 @@ impl Guests {
                 context.send(worker, Message::GuestRequest { is_seated: false });
             }
         }
-        let accepts_any = search == Search::Fill && search_duration >= self.idle_search_duration;
+        let accepts_any = search != Search::Improve && search_duration >= self.idle_search_duration;
         let mut offers: Vec<_> = (self.statuses.iter())
             .filter_map(|(&worker, &(_, time))| {
                 let (incarnation, rank) = self.get_acceptance(worker)?;
+                if let Search::FillBefore(end_time) = search
+                    && self.penalty_end_times.get(&worker) > Some(&end_time)
+                {
+                    return None;
+                }
                 let operator = context.topology.get_worker(worker)?.operator;
                 let is_new = !self.seated.contains(&worker);
                 let can_stay = !is_new && (search == Search::Improve || !rank.is_slow);
@@ -211,7 +218,7 @@ impl Guests {
                 guests.push((worker, incarnation));
             }
         }
-        let is_useful = search == Search::Fill
+        let is_useful = search != Search::Improve
             || (guests.iter()).any(|(worker, _)| !self.seated.contains(worker));
         (guests.len() == count && is_useful).then_some(guests)
     }

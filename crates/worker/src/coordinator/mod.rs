@@ -237,7 +237,7 @@ impl Coordinator {
         self.committee
             .start_batches(context, assessment.missing_block_count, is_stock_low);
 
-        let offer = match signers.is_quorum() {
+        let offer = match liveness.has_connected_quorum(signers) {
             true => Offer {
                 member_masks: self.suggest_members(context, liveness, &assessment.ranges),
                 ranges: assessment.ranges,

@@ -31,7 +31,7 @@ pub(super) struct PlanSchedule {
     timeout_time: Duration,
     abstentions: BTreeMap<u8, Abstention>,
     is_rejected: bool,
-    /// Whether the rows need a member that is down.
+    /// Whether the rows need a member or a link that is down.
     is_blocked: bool,
 }
 
@@ -124,7 +124,7 @@ impl PlanSchedule {
             self.check_release(live_members, candidates, has_timed_out)?;
             return Ok(None);
         }
-        self.is_blocked = false;
+        self.is_blocked = !planner.liveness.has_connected_quorum(candidates);
         let (active_members, blocks) = (self.get_active_members(), self.blocks);
         let has_failed = has_timed_out
             || was_rejected != self.is_rejected

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_types::GROUP_SIZE;
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE};
 
 use crate::{MemberSet, context::Context, liveness::Liveness};
 
@@ -39,8 +39,16 @@ impl SlowMembers {
         })
     }
 
+    /// Returns the one of `members` that is slow and was found so least recently, with the end of its penalty.
+    pub(super) fn find_oldest_penalty(&self, members: MemberSet) -> Option<(Duration, u8)> {
+        ((self.members & members).iter())
+            .map(|member| (self.penalties[usize::from(member)].1, member))
+            .min()
+    }
+
     /// Adds the members whose heartbeats are late, and the `late_members` of batches, for as long as
-    /// three others remain. Removes the `seated_members` whose penalty has ended.
+    /// three others remain. A slow member that finds another one late is the faster of the two, and
+    /// can be one of those three. Removes the `seated_members` whose penalty has ended.
     pub(super) fn update_members(
         &mut self,
         context: &mut Context,
@@ -50,16 +58,24 @@ impl SlowMembers {
     ) {
         let (now, staying_members) = (context.get_now(), liveness.get_staying_members());
         for member in MemberSet::ALL.iter() {
-            let witnesses = staying_members - self.members - MemberSet::from_member(member);
-            let has_late_link = (liveness
-                .list_reporters(witnesses, member, |report| report.late_links))
-            .is_quorum();
+            let others = staying_members - MemberSet::from_member(member);
+            let reporters = liveness.list_reporters(others, member, |report| report.late_links);
+            let has_late_link = reporters.is_quorum();
             if !has_late_link && !late_members.contains(member) {
                 continue;
             }
             let incarnation = liveness.get_heartbeat(member).incarnation;
             self.penalties[usize::from(member)] = (incarnation, now + PENALTY_DURATION);
-            if !self.members.contains(member) && witnesses.is_quorum() {
+            if self.members.contains(member) {
+                continue;
+            }
+            if (others - self.members).len() == GROUP_QUORUM - 1
+                && let Some((_, faster_member)) = self.find_oldest_penalty(reporters)
+            {
+                tracing::info!(member = faster_member, "member has recovered");
+                self.members = self.members - MemberSet::from_member(faster_member);
+            }
+            if (others - self.members).is_quorum() {
                 tracing::info!(member, has_late_link, "member is slow");
                 context.counters.slow_detection_count += 1;
                 self.members.insert(member);

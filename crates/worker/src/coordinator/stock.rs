@@ -189,10 +189,10 @@ impl Stock {
             missing_block_count,
             is_redundant: redundant_total >= sum_blocks(&|_| true).min(pool_size * 3 / 4),
         };
-        let (mut kept_total, mut kept_count) = (0, 0);
+        let (mut kept_total, mut kept_remainders) = (0, Vec::new());
         for remainder in &remainders {
             let is_replaced = remainder.holders.len() < safe_count && safe_total >= pool_size;
-            let is_excess = kept_total >= 2 * pool_size || kept_count >= MAX_OFFER_RANGE_COUNT - 1;
+            let is_excess = kept_total >= 2 * pool_size;
             let is_useless =
                 remainder.confirmed_block_count < self.min_job_block_count.unwrap_or(1);
             let is_obsolete = remainder.range.epoch < self.oldest_epoch;
@@ -202,11 +202,17 @@ impl Stock {
                     continue;
                 }
                 kept_total += remainder.count_blocks();
-                kept_count += usize::from(remainder.count_blocks() > 0);
+                kept_remainders.extend((remainder.count_blocks() > 0).then_some(remainder));
             }
-            if remainder.count_blocks() > 0 && assessment.ranges.len() < MAX_OFFER_RANGE_COUNT {
+            if remainder.count_blocks() > 0 {
                 assessment.ranges.push(remainder.range);
             }
+        }
+        // The main epoch and a trial need a range each. The smallest remainders give way.
+        kept_remainders.sort_by_key(|remainder| Reverse(remainder.count_blocks()));
+        for remainder in kept_remainders.into_iter().skip(MAX_OFFER_RANGE_COUNT - 2) {
+            self.withdraw_epoch(context, remainder);
+            assessment.ranges.retain(|&range| range != remainder.range);
         }
         assessment
     }
