@@ -68,7 +68,7 @@ impl Forecaster {
         }
     }
 
-    /// Records new blocks, or those that a suspended row has left to others.
+    /// Records new blocks, or those that a suspended or refused row has left to others.
     pub fn record_production(&mut self, block_count: u64) {
         self.lasting_production.add_value(block_count as f64);
         if let Some(backlog) = &mut self.backlog {

@@ -105,6 +105,8 @@ pub struct Scheduler<K> {
     finished_block_counts: BTreeMap<GroupId, u64>,
     /// The blocks that have been suspended since then, less those that have recently resumed and will finish again.
     suspended_block_count: f64,
+    /// The blocks of the rows that contributors have refused since the last poll.
+    refused_block_count: u64,
     /// When this leader has taken over a shard with results.
     takeover_time: Option<Timestamp>,
     collection_delay: RecentMinimum,
@@ -137,6 +139,7 @@ impl<K> Default for Scheduler<K> {
             pipeline: Pipeline::default(),
             finished_block_counts: BTreeMap::new(),
             suspended_block_count: 0.0,
+            refused_block_count: 0,
             takeover_time: None,
             collection_delay: RecentMinimum::default(),
             commits: CommitDelays::default(),
@@ -220,10 +223,21 @@ impl<K: Copy + Ord> Scheduler<K> {
         self.rows.insert_row(key, demand, stage);
     }
 
-    /// Removes a row that ends without a lease.
+    /// Removes a row that ends without a lease. No later decision concerns it, even if it has been refused.
     pub fn remove_row(&mut self, key: K) {
         self.rows.remove_row(key);
         self.background.remove_row(key);
+        (self.decisions)
+            .retain(|decision| !matches!(decision, Decision::Refuse(other, _) if *other == key));
+    }
+
+    /// Removes a row that a contributor has refused. It counts as throughput, since it was paced like any other.
+    pub fn finish_refused_row(&mut self, key: K) {
+        if let Some((demand, Stage::Collecting(_))) = self.rows.get_row(key) {
+            self.refused_block_count += demand.block_count;
+            self.forecaster.record_production(demand.block_count);
+        }
+        self.remove_row(key);
     }
 
     /// Records that a lease has committed, `duration_ms` after its proposal.
@@ -395,7 +409,8 @@ impl<K: Copy + Ord> Scheduler<K> {
         let suspended_count = self.suspended_block_count.max(0.0);
         self.suspended_block_count -= suspended_count;
         let mut results = Results {
-            block_count: u64::from(!is_overloaded) * suspended_count as u64,
+            block_count: u64::from(!is_overloaded) * suspended_count as u64
+                + std::mem::take(&mut self.refused_block_count),
             lease_ms: None,
         };
         let mut block_count = 0;
@@ -451,7 +466,8 @@ impl<K: Copy + Ord> Scheduler<K> {
         if let Some((demand, _)) = self.rows.get_row(key) {
             self.rows.queue.record_refusal(&demand);
         }
-        self.remove_row(key);
+        self.rows.remove_row(key);
+        self.background.remove_row(key);
         self.decisions.push(Decision::Refuse(key, refusal));
         if refusal == Refusal::Backlog {
             self.overloaded_until = self.now.add_ms(MEMORY_MS as u64);

@@ -72,10 +72,18 @@ impl Groups {
 
     /// Returns the groups of the best tier, and those that would be as good if they were available. The view has
     /// an unavailable group only while it may be changing its coordinator, which must make no bank missing.
-    fn list_eligible_groups(&self, submitter: BankId) -> impl Iterator<Item = &GroupFacts> + Clone {
+    /// The `failed_groups` count as unavailable.
+    fn list_eligible_groups(
+        &self,
+        submitter: BankId,
+        failed_groups: &[GroupId],
+    ) -> impl Iterator<Item = &GroupFacts> + Clone {
         let get_tier = move |facts: &GroupFacts| {
             let is_operated = facts.operators.contains(&submitter);
-            (!facts.is_available, is_operated)
+            (
+                !facts.is_available || failed_groups.contains(&facts.group),
+                is_operated,
+            )
         };
         let best_tier = self.list_facts().map(get_tier).min();
         (self.list_facts())
@@ -84,7 +92,7 @@ impl Groups {
 
     /// Returns whether `bank` has found each group unusable that could evaluate the job of `header`.
     pub fn has_no_usable_group(&self, bank: BankId, header: &JobHeader) -> bool {
-        (self.list_eligible_groups(header.submitter))
+        (self.list_eligible_groups(header.submitter, &[]))
             .filter(|facts| facts.can_evaluate(header, ALL_MEMBERS_MASK))
             .all(|facts| self.unusable_groups.contains_key(&(facts.group, bank)))
     }
@@ -134,8 +142,12 @@ impl Groups {
             );
             (!is_excluded).then_some((rank, group))
         };
+        // A submitter can cause a release, by an input that the members cannot read, but not one that costs an attempt.
+        let failed_groups = saved_job
+            .filter(|job| usize::from(job.attempt) >= job.excluded_groups.len())
+            .map_or(&[][..], |job| &job.excluded_groups);
         let ranked = Vec::from_iter(
-            self.list_eligible_groups(header.submitter)
+            self.list_eligible_groups(header.submitter, failed_groups)
                 .filter_map(rank_group),
         );
         match ranked.iter().min() {

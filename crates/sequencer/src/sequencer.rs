@@ -208,9 +208,10 @@ impl<K: Copy + Ord> Sequencer<K> {
         ))
     }
 
-    /// Removes a row without an action.
+    /// Removes a row without an action, even if it has already failed.
     pub fn remove_row(&mut self, key: K) {
         self.take_row(key);
+        (self.actions).retain(|action| !matches!(action, Action::Fail(other, _) if *other == key));
     }
 
     /// Records that a lease has committed, `duration_ms` after its proposal.
@@ -403,7 +404,10 @@ impl<K: Copy + Ord> Sequencer<K> {
     fn fail_row(&mut self, key: K, error: RowError) {
         tracing::debug!(?error, submitter = ?self.rows.get(&key).map(|pending| pending.row.get_header().submitter), "a row has failed");
         tracing::debug!(?error, "refused a row");
-        self.remove_row(key);
+        if matches!(error, RowError::Contributor(..)) {
+            self.scheduler.finish_refused_row(key);
+        }
+        self.take_row(key);
         self.actions.push(Action::Fail(key, error));
     }
 

@@ -9,7 +9,10 @@ use bulwark_messages::{
     batch_api::MemberMessage,
     ledger_api::{JobRecord, JobState},
 };
-use bulwark_types::batch::{BatchLease, RowSet};
+use bulwark_types::{
+    batch::{BatchLease, RowSet},
+    time::Timestamp,
+};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 
@@ -36,9 +39,10 @@ impl Ledger {
     pub(super) fn propose_lease(
         &self,
         request: LeaseRequest,
+        now: Timestamp,
     ) -> Result<LeaseProposal, RequestError> {
         let (term, settings) = (request.header.id.term, self.get_settings());
-        let now = self.get_leader_time()?;
+        self.require_leadership()?;
         let settings = LeaseSettings {
             now,
             report_time: self.compute_report_time(now),
@@ -127,13 +131,13 @@ impl Ledger {
         })
     }
 
-    pub(super) fn list_group_capacities(&self) -> Result<Vec<GroupCapacity>, RequestError> {
-        let report_time = self.compute_report_time(self.get_leader_time()?);
+    pub(super) fn list_group_capacities(&self, now: Timestamp) -> Vec<GroupCapacity> {
+        let report_time = self.compute_report_time(now);
         let mut assigner = self.lease_assigner.lock();
         let term = self.status.borrow().term;
         let state = &self.shared.core.lock().state;
         assigner.enter_term(state, term);
-        Ok(assigner.list_capacities(state, report_time))
+        assigner.list_capacities(state, report_time)
     }
 
     /// Returns a receiver that changes with the groups' capacities and the collectable jobs.

@@ -115,6 +115,9 @@ struct Leadership<'a> {
     record: Option<Arc<LoggedRecord>>,
     view_expires_at: Timestamp,
     has_state_changed: bool,
+    /// The state's next sequence number when the keys of the waiting rows were last checked.
+    checked_sequence: u64,
+    /// Read once for each wake-up, since a pause can suspend ledger time at any instant.
     now: Timestamp,
 }
 
@@ -153,6 +156,7 @@ impl<'a> Leadership<'a> {
             record: None,
             view_expires_at: Timestamp::default(),
             has_state_changed: true,
+            checked_sequence: 0,
             now: Timestamp::default(),
         }
     }
@@ -351,23 +355,37 @@ impl<'a> Leadership<'a> {
         }
     }
 
+    /// Checks the keys of the waiting rows again, long before the state forgets the keys since their lookups.
+    fn check_waiting_keys(&mut self) {
+        let state = &self.ledger.shared.core.lock().state;
+        let (previous, next) = (self.checked_sequence, state.get_retained_sequences().end);
+        if next >= previous + u64::from(state.get_parameters().recent_key_count / 4) {
+            self.checked_sequence = next;
+            state.advance_checked_sequences(self.jobs.iter_mut().filter_map(|(&key, job)| {
+                let sequence = &mut job.requests.as_mut()?.checked_sequence;
+                (*sequence <= previous).then_some((key, sequence))
+            }));
+        }
+    }
+
     fn advance_rows(&mut self) -> Result<(), RequestError> {
         let (now, has_state_changed) = (self.now, mem::take(&mut self.has_state_changed));
         self.follow_record();
         if has_state_changed {
             self.follow_collectable_jobs();
+            self.check_waiting_keys();
         }
         if self.jobs.is_empty() {
             return Ok(());
         }
         if now >= self.view_expires_at {
-            self.refresh_view(&self.ledger.list_group_supplies()?)?;
+            self.refresh_view(&self.ledger.list_group_supplies(now));
         }
         self.sequencer.poll_batches(now);
         if has_state_changed || self.sequencer.needs_scheduling(now) {
-            let supplies = self.ledger.list_group_supplies()?;
+            let supplies = self.ledger.list_group_supplies(now);
             if !self.sequencer.has_groups(&supplies) {
-                self.refresh_view(&supplies)?;
+                self.refresh_view(&supplies);
             }
             self.sequencer.schedule_rows(&supplies, now);
         }

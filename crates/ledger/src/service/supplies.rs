@@ -1,8 +1,9 @@
 //! What the scheduler knows of the groups: their capacities, and the rates that their results prove.
 
 use bulwark_admission::GroupSupply;
+use bulwark_types::time::Timestamp;
 
-use super::{Ledger, RequestError};
+use super::Ledger;
 use crate::state::GroupCapacity;
 
 /// How long after its offer has expired a group is expected to resume.
@@ -10,8 +11,8 @@ const MAX_OVERDUE_MS: u64 = 1000;
 
 impl Ledger {
     /// Returns the available groups, and those that may only be changing their coordinator.
-    pub(super) fn list_group_supplies(&self) -> Result<Vec<GroupSupply>, RequestError> {
-        let capacities = self.list_group_capacities()?;
+    pub(super) fn list_group_supplies(&self, now: Timestamp) -> Vec<GroupSupply> {
+        let capacities = self.list_group_capacities(now);
         let core = self.shared.core.lock();
         let max_silence_ms = core.state.get_parameters().offer_lifetime_ms + MAX_OVERDUE_MS;
         let is_usable = |capacity: &&GroupCapacity| {
@@ -28,8 +29,6 @@ impl Ledger {
             leased_block_count: capacity.leased_block_count,
             rate: (core.group_rates.get(&capacity.group).copied()).unwrap_or_default(),
         };
-        Ok(Vec::from_iter(
-            capacities.iter().filter(is_usable).map(build_supply),
-        ))
+        Vec::from_iter(capacities.iter().filter(is_usable).map(build_supply))
     }
 }

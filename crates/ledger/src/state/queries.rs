@@ -1,6 +1,6 @@
 //! Reads of the state.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{cell::LazyCell, collections::BTreeMap, collections::HashSet, ops::Range};
 
 use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals};
 use bulwark_types::{
@@ -82,6 +82,25 @@ impl LedgerState {
             && unchecked_count <= self.recent_keys.len()
             && unchecked_keys.all(|&recent| recent != key)
             && unchecked_aliases.all(|entry| entry.1 != key)
+    }
+
+    /// Raises the `checked_sequence` of each key that is known to have no entry from there on, so that
+    /// [`Self::is_absent_since`] holds for it however many other jobs end.
+    pub fn advance_checked_sequences<'a>(
+        &self,
+        checks: impl IntoIterator<Item = (JobKey, &'a mut u64)>,
+    ) {
+        let first_sequence = self.next_sequence - self.recent_keys.len() as u64;
+        let aliases = self.recent_aliases.iter().map(|entry| &entry.1);
+        let recent_keys =
+            LazyCell::new(|| HashSet::<_>::from_iter(self.recent_keys.iter().chain(aliases)));
+        for (key, checked_sequence) in checks {
+            if (first_sequence..self.next_sequence).contains(checked_sequence)
+                && !recent_keys.contains(&key)
+            {
+                *checked_sequence = self.next_sequence;
+            }
+        }
     }
 
     /// Returns the record and the cut-off of job `key`, if it is live.
@@ -230,7 +249,7 @@ impl LedgerState {
                 group: id,
                 public_key: key.public_key,
                 is_available: group.has_quorum()
-                    && (stock_block_count > 0 || group.health.production_blocks_per_second > 0)
+                    && group.has_supply()
                     && self.measure_silence_ms(group, now) < self.parameters.offer_lifetime_ms,
                 coordinator: group.coordinator,
                 stock_block_count,
@@ -259,6 +278,7 @@ impl LedgerState {
         let silence_ms = self.measure_silence_ms(group, now);
         group.report_sequence.is_some()
             && group.has_quorum()
+            && group.has_supply()
             && group.offer.max_lease_count > 0
             && silence_ms < self.parameters.offer_lifetime_ms
     }

@@ -2,6 +2,7 @@
 
 use bulwark_ledger::{
     command::{Command, RowRefusal::*},
+    state::Parameters,
     testing::{FEE_CENTS, LENDER_COUNT},
 };
 use bulwark_messages::ledger_api::JobState;
@@ -196,4 +197,28 @@ fn recovery_loses_the_outcomes_of_leased_rows_and_admits_no_earlier_batch() {
     // The copy still has the offer, whose blocks a lost lease may have taken.
     let command = scenario.assign_lease(scenario.build_request(GROUPS[0], &rows[2..]));
     assert_eq!(scenario.commit_lease(&command), [Err(NoStock)]);
+}
+
+#[test]
+fn absence_of_a_key_outlasts_the_recent_keys_if_it_is_checked_again() {
+    let mut scenario = Scenario::new();
+    let parameters = Parameters {
+        recent_key_count: 4,
+        ..scenario.log.state.get_parameters()
+    };
+    scenario.apply_command(Command::SetParameters(parameters));
+    let rows = scenario.build_rows(0..13, 3000);
+    let (ended_key, absent_key) = (get_key(&rows[5]), get_key(&rows[12]));
+    let mut sequences = [scenario.log.state.get_retained_sequences().end; 3];
+    for rows in rows[..12].chunks(2) {
+        let lease = scenario.lease_rows(GROUPS[0], rows);
+        (0..2).for_each(|row_index| scenario.complete_row(&lease, row_index));
+        let checks = [ended_key, absent_key].into_iter().zip(&mut sequences);
+        scenario.log.state.advance_checked_sequences(checks);
+    }
+    let state = &scenario.log.state;
+    assert!(!state.is_absent_since(ended_key, sequences[0]));
+    assert!(state.is_absent_since(absent_key, sequences[1]));
+    state.advance_checked_sequences([(absent_key, &mut sequences[2])]);
+    assert!(!state.is_absent_since(absent_key, sequences[2]));
 }

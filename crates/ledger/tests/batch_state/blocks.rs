@@ -201,3 +201,15 @@ fn full_stock_follows_a_smaller_pool_and_outlasts_an_empty_one() {
         assert_eq!(capacity.peak_block_count, expected_count);
     }
 }
+
+#[test]
+fn group_with_neither_stock_nor_production_is_unavailable() {
+    for (blocks_per_second, expected) in [(0, false), (1, true)] {
+        let mut scenario = Scenario::new();
+        scenario.send_report(GROUPS[0], |report| {
+            report.offer.ranges.clear();
+            report.health.production_blocks_per_second = blocks_per_second;
+        });
+        assert_eq!(scenario.get_capacity(GROUPS[0]).is_available, expected);
+    }
+}

@@ -1,10 +1,13 @@
 //! Which group a row gets.
 
+use std::sync::Arc;
+
 use bulwark_messages::{agent_api::ContributionFailureReason as Reason, batch_api::RowFailure};
-use bulwark_sequencer::RowError;
+use bulwark_sequencer::{Row, RowError, SavedJob};
 use bulwark_types::{
     batch::InputKind,
     ids::{BankId, GroupId},
+    options::Priority,
 };
 
 use crate::world::*;
@@ -128,4 +131,59 @@ fn row_needs_three_live_members_that_read_all_inputs_and_have_the_policy() {
         .values_mut()
         .for_each(|mask| *mask = 0b01111);
     assert_eq!(world.run_check().1, Err(RowError::NoEvaluators));
+}
+
+#[test]
+fn failure_of_a_removed_row_does_not_end_the_next_row_of_its_key() {
+    let mut world = World::new(1, 1);
+    world.run_until(0);
+    let (mut row, now) = (
+        world.build_row(SUBMITTER, &[], TIMEOUT_MS),
+        world.get_time(),
+    );
+    row.saved_job = Some(build_saved_job(0));
+    world.sequencer.add_row(0, row, now);
+    world.sequencer.remove_row(0);
+    assert!(world.run_check().1.is_ok());
+}
+
+#[test]
+fn refusal_of_a_removed_row_does_not_end_the_next_row_of_its_key() {
+    let mut world = World::new(1, 1);
+    world.run_until(0);
+    let (mut row, now) = (
+        world.build_row(SUBMITTER, &[], TIMEOUT_MS),
+        world.get_time(),
+    );
+    Arc::make_mut(&mut row.submission).priority = Priority::Background;
+    // The background queue is full long before key 0.
+    let keys = (0..1 << 13).rev();
+    (keys.clone()).for_each(|key| world.sequencer.add_row(key, row.clone(), now));
+    keys.for_each(|key| world.sequencer.remove_row(key));
+    assert!(world.run_check().1.is_ok());
+}
+
+/// Returns a job that group 0 has released as unsupported.
+fn build_saved_job(attempt: u8) -> SavedJob {
+    SavedJob {
+        attempt,
+        last_group: GroupId(0),
+        missing_banks: Vec::new(),
+        excluded_groups: vec![GroupId(0)],
+    }
+}
+
+#[test]
+fn released_job_gets_its_submitters_group_only_after_an_evaluation() {
+    for (attempt, expected) in [(0, Err(RowError::NoEvaluators)), (1, Ok(GroupId(1)))] {
+        let mut world = World::new(1, 2);
+        world.view.groups[1].facts.operators[3] = SUBMITTER;
+        world.run_until(0);
+        let row = Row {
+            saved_job: Some(build_saved_job(attempt)),
+            ..world.build_row(SUBMITTER, &[], TIMEOUT_MS)
+        };
+        let result = world.run_row(row).1;
+        assert_eq!(result.map(|header| header.candidates[0]), expected);
+    }
 }

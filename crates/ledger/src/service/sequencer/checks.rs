@@ -21,7 +21,7 @@ use crate::{
     state::JobKey,
 };
 
-/// The log refuses a row that has no job only if thousands of jobs have ended since its lookup.
+/// The log refuses a row that has no job only if thousands of jobs have ended during its proposal.
 const MAX_PROPOSAL_COUNT: usize = 3;
 
 fn build_refusal(error: RowError) -> BankResponse {

@@ -48,7 +48,7 @@ impl Leadership<'_> {
             inputs: ready.inputs,
             rows: rows.collect(),
         };
-        let proposal = self.ledger.propose_lease(request)?;
+        let proposal = self.ledger.propose_lease(request, self.now)?;
         let mut keys = BTreeMap::from_iter(
             ready
                 .rows

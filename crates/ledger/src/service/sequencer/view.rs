@@ -13,7 +13,7 @@ use bulwark_types::{
 use tokio::time::Instant;
 
 use super::Leadership;
-use crate::service::{ClusterView, RequestError};
+use crate::service::ClusterView;
 
 fn build_mask(is_selected: impl Fn(usize) -> bool) -> u8 {
     (0..GROUP_SIZE)
@@ -22,9 +22,9 @@ fn build_mask(is_selected: impl Fn(usize) -> bool) -> u8 {
 }
 
 impl Leadership<'_> {
-    pub(super) fn refresh_view(&mut self, supplies: &[GroupSupply]) -> Result<(), RequestError> {
+    pub(super) fn refresh_view(&mut self, supplies: &[GroupSupply]) {
         let (cluster, settings) = ((self.ledger.get_view)(), self.ledger.get_settings());
-        let groups = self.build_group_views(supplies, &cluster, &settings)?;
+        let groups = self.build_group_views(supplies, &cluster, &settings);
         let mut banks = self.build_bank_views(&cluster);
         let record = self.ledger.records.get_record();
         let shard_count = (cluster.topology.shards.keys())
@@ -50,7 +50,6 @@ impl Leadership<'_> {
         };
         self.sequencer.set_view(view, self.now);
         self.view_expires_at = self.now.add_ms(VIEW_LIFETIME_MS);
-        Ok(())
     }
 
     fn build_bank_views(&self, cluster: &ClusterView) -> BTreeMap<BankId, BankView> {
@@ -74,8 +73,8 @@ impl Leadership<'_> {
         supplies: &[GroupSupply],
         cluster: &ClusterView,
         settings: &ShardSettings,
-    ) -> Result<Vec<GroupView>, RequestError> {
-        let capacities = self.ledger.list_group_capacities()?;
+    ) -> Vec<GroupView> {
+        let capacities = self.ledger.list_group_capacities(self.now);
         let statuses = Vec::from_iter(
             self.ledger
                 .shared
@@ -130,6 +129,6 @@ impl Leadership<'_> {
                 member_masks: capacity.member_masks.clone(),
             })
         };
-        Ok(supplies.iter().filter_map(build_view).collect())
+        supplies.iter().filter_map(build_view).collect()
     }
 }

@@ -1,0 +1,16 @@
+# STALL11: jobs expired or were refused beside an idle group
+
+**Found by** an independent model tester, on processes, in three ways. In each, a group kept its work although it could finish none.
+
+| The group has | Cause | Fix | Test |
+|---|---|---|---|
+| No three members that hear each other | The coordinator counted the members that it hears itself | Renewals and offers need three that all hear each other | `group_without_three_connected_members_lets_its_rows_lapse_and_is_unavailable` |
+| Neither stock nor production | The leader's test of availability ignored both, unlike the directory's | Both use `has_supply` | `group_with_neither_stock_nor_production_is_unavailable` |
+| Three clocks that are ahead | A group that had released the job still kept it from the submitter's own group | That group counts as unavailable for the job | `released_job_gets_its_submitters_group_only_after_an_evaluation` |
+
+The first and the third test failed without the fix. The second was not run without it.
+
+**A wrong first idea** was to skip every group that has released the job. A submitter can cause a release, by an input that the members cannot read, and would so reach
+[its own group](refunded-job-yields-verdict.md) at will. Such a release costs no attempt, so only releases that cost one count.
+
+**Cost.** New checks still go first to a group with wrong clocks, which costs each an attempt and a unit of query budget.
