@@ -7,7 +7,8 @@
 **Cause.** A member was found slow only by three reports of members that were not, and no evidence ended a mark early.
 
 **Fix.** Every member's report counts. Lateness is relative to a quorum, so a marked member that finds another late is the faster one. If no three unmarked members would remain,
-the reporter with the oldest mark loses it, and takes the slow member's seat without a trial.
+the reporter with the oldest mark loses it, and takes the slow member's seat without a trial. That alone did not suffice on processes: the slow member's first stall was blamed on both guests,
+so none could replace it. Finding a member slow now ends the guests' penalties.
 
 **Test.** `third_slow_member_loses_its_seat_to_a_recovered_one`. It failed without the fix.
 

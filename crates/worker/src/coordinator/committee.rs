@@ -157,13 +157,17 @@ impl Committee {
         if self.trial.is_none() && self.main.as_ref().is_some_and(is_outdated) {
             self.end_epochs("too many trials have followed it");
         }
-        let members = self.get_members();
+        let (members, slow_members) = (self.get_members(), self.slow_members.get_members());
         (self.slow_members).update_members(
             context,
             liveness,
             members.unwrap_or_default(),
             late_members,
         );
+        // A stall without a known cause is blamed on the guests, and a slow member is such a cause.
+        if !(self.slow_members.get_members() - slow_members).is_empty() {
+            self.guests.clear_penalties();
+        }
         match members {
             // Its view of the others is unreliable, and its successor is about to start an epoch.
             _ if liveness.get_slow_members().contains(context.id.member) => {}

@@ -148,6 +148,10 @@ impl Guests {
         }
     }
 
+    pub(super) fn clear_penalties(&mut self) {
+        self.penalty_end_times.clear();
+    }
+
     /// Repeats the requests to the seated guests, whose responses show that they are live.
     pub(super) fn send_requests_to_seated(&mut self, context: &mut Context) {
         if !self.seated.is_empty()
