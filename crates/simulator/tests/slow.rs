@@ -88,7 +88,7 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
             continue;
         };
         let message = payload.downcast_ref::<String>().map_or("", String::as_str);
-        let is_known = message == "P8: a worker with Loss(0.05) has a seat"
+        let is_known = message.contains(" failed: P8: a worker with Loss(0.05) has a seat\n")
             || (message.starts_with("P8: group ") && message.ends_with(" refused a job"));
         assert!(is_known, "seed {seed} has another failure: {message}");
         panic!("HANG29: {message}");
