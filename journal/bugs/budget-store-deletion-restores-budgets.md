@@ -37,3 +37,8 @@ The loss of a root secret restores the budgets too, as an independent model test
 can be recovered, and the same choice remains. `loss_of_the_root_secret_restores_no_query` is expected to fail.
 
 [The journal](../agent-journal.md) has since replaced this mechanism.
+
+**A second attempt (KS10).** A sole agent now has that watermark, and [reports the loss](lost-directory-hides-audit-gap.md). A build that also exhausted every budget when the watermark is ahead
+passed the assertion of `loss_of_the_data_directory_restores_no_query`. It failed two fault tests in which a bank must contribute again after the loss of its disk:
+`hold_counts_in_every_other_check_from_its_application_until_its_loan_is_booked` and `sole_agent_restarts_during_a_shard_outage_unless_its_disk_is_lost`.
+The two promises conflict unless the charges have a copy outside the bank's disk, so the change was not kept. The watermark also lags by up to a second.

@@ -10,7 +10,7 @@
 
 `Topology::is_added_agent` does not suffice, since an agent that was added under 1ae7cd0 can have charges of its own.
 
-**Test.** `added_agent_takes_no_share_and_needs_no_shard_before_its_first_start` and `unit_returns_before_its_deadline_if_any_other_shard_can_have_taken_its_key`. Their scripts failed before the fix; the tests were not run without it.
+**Test.** `added_agent_takes_no_share_and_needs_no_shard_before_its_first_start` and `unit_returns_before_its_deadline_if_any_other_shard_can_have_taken_its_key`. Their scripts failed before the fix and pass with it; the tests were not run without it.
 
 **Cost.** With several shards, a refusal within a timeout of the budget's last charge takes a call to the ledger.
 
