@@ -230,3 +230,70 @@ fn repeated_adoption_of_an_older_copy_forgets_no_recovery() {
         assert_eq!(record.adopted_recoveries[&ShardId(0)], [recovery]);
     }
 }
+
+/// Returns a rolled-back authority that has retired shard 1, and the holders of its record and of the one
+/// after `change_original`. It has resynced onto the original branch, and then onto its own.
+fn resync_onto_own_slot_move(
+    directory: &Path,
+    change_original: fn(&Authority),
+) -> (Authority, [RecordStore; 2]) {
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..ClusterOptions::default()
+    };
+    LocalCluster::create(directory, &options).unwrap();
+    let original = Authority::open(&directory.join("authority")).unwrap();
+    let restored = back_up_authority(directory);
+    change_original(&original);
+    restored.retire_shard(ShardId(1), None).unwrap();
+    let holders = [&restored, &original]
+        .map(|authority| RecordStore::new(authority.bundle.read_record().unwrap()));
+    let mut copy = Command::new("cp");
+    copy.args(["-a", "backup/public", "moved"])
+        .current_dir(directory);
+    assert!(copy.status().unwrap().success());
+
+    restored.resync_bundle(&original.bundle).unwrap();
+    holders[1]
+        .offer_record(&restored.bundle.read_record().unwrap())
+        .unwrap();
+    assert!(
+        holders[0]
+            .offer_record(&restored.bundle.read_record().unwrap())
+            .is_err()
+    );
+    let path = directory.join("moved");
+    restored
+        .resync_bundle(&bulwark_deploy::PublicBundle { path })
+        .unwrap();
+    (restored, holders)
+}
+
+#[test]
+fn second_resync_keeps_a_slot_move_that_a_process_has_taken() {
+    let directory = tempfile::tempdir().unwrap();
+    let (restored, holders) = resync_onto_own_slot_move(directory.path(), |original| {
+        original.deactivate_bank(BankId(5)).unwrap()
+    });
+    for holder in holders {
+        holder
+            .offer_record(&restored.bundle.read_record().unwrap())
+            .unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "two branches with slot moves stay apart")]
+fn resync_joins_two_branches_that_have_each_moved_slots() {
+    let directory = tempfile::tempdir().unwrap();
+    let (restored, holders) = resync_onto_own_slot_move(directory.path(), |original| {
+        original.retire_shard(ShardId(0), None).unwrap()
+    });
+    let record = restored.bundle.read_record().unwrap();
+    assert!(
+        holders
+            .iter()
+            .all(|holder| holder.offer_record(&record).is_ok()),
+        "two branches with slot moves stay apart"
+    );
+}

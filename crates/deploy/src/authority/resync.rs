@@ -19,7 +19,10 @@ impl Authority {
     pub fn resync_bundle(&self, newest: &PublicBundle) -> Result<(), DeployError> {
         let (own_record, newest_record) = (self.bundle.read_record()?, newest.read_record()?);
         newest_record.check_cluster(&own_record)?;
-        if own_record.select_newer(&newest_record) == Ok(&own_record) {
+        // The holder of an abandoned slot move or recovery accepts no record that lacks it.
+        if own_record.get_id() == newest_record.get_id()
+            || own_record.check_successor(&newest_record).is_ok()
+        {
             let revision = newest_record.revision;
             return Err(format!(
                 "the authority already continues from its revision {revision}"
@@ -40,6 +43,11 @@ impl Authority {
                     record.abandoned_records.insert(digest);
                 }
             }
+            let is_continued = |digest| record.ancestors.values().any(|other| other == digest);
+            let still_abandoned = Vec::from_iter(
+                (own_record.abandoned_records.iter()).filter(|&digest| !is_continued(digest)),
+            );
+            record.abandoned_records.extend(still_abandoned);
             // An operator who has installed only the abandoned branch has approved no change of the other,
             // and must not seem to by its revision's number.
             let is_ancestor = newest_record.includes_record(own_record.get_id());
