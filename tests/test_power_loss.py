@@ -150,7 +150,7 @@ def test_damage_to_the_last_answered_frame_is_a_gap_after_a_power_loss(
         state.restore_directory(directory)
         segment = max(directory.glob("journal/*.open"))
         os.truncate(segment, segment.stat().st_size - 1)
-        command = [BINARY, "journal", "export", directory]
+        command = [BINARY, "journal", "export", str(directory)]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         assert result.returncode == 1
         assert "is truncated or damaged" in result.stderr
