@@ -46,3 +46,6 @@ The model's seeds also had no fixed result, since Tokio wakes the receivers of a
 
 `crates/holds/tests/holds/model/life_cycle.rs` races checks, repeats, fundings, deletions, delayed copies and bookings on shared holds, with one to three agents and shards. It adds slow disks, emptied files,
 one-way cuts and earlier books to the faults of `model.rs`.
+
+Each of seven `tests/mutations/hold-*.patch` reverts one fix. Six failed the model in 12 to 109 of 120 seeds, and a test of their own. The seventh, for slow disks, failed only its own test. It fails 5 of 12 seeds now that each run ends with slow disks
+at all agents. The other tests were not run without their fixes; the testers' scripts failed before them, and pass now.

@@ -204,9 +204,9 @@ impl Claim {
         (self.get_funding()).or(self.get_booking().map(|booking| &booking.funding))
     }
 
-    /// Returns whether any book can make the claim count.
+    /// Returns whether the claim can count: with an earlier book, or until its deletion is committed.
     pub fn is_countable(&self) -> bool {
-        !self.is_released() || self.get_booking().is_some()
+        !self.is_released() || self.is_changed()
     }
 
     pub fn is_unconfirmed_closure(&self) -> bool {

@@ -14,7 +14,7 @@ use bulwark_types::{
 
 use crate::{
     borrower_index::BorrowerIndex,
-    claim::{Claim, ClaimId, Hold},
+    claim::{Claim, ClaimId, ClaimState, Hold},
     expiry::ExpiryClocks,
     held_claims::{FundedLoan, HeldClaims, RowClaim},
 };
@@ -41,14 +41,14 @@ pub(crate) struct ClaimStore {
     published_ids: BTreeSet<ClaimId>,
     /// The claims whose last change another agent can lack.
     uncommitted_ids: BTreeSet<ClaimId>,
+    /// The versions of this agent's deletions that a crash or a fence can undo. Their claims still count.
+    tentative_deletions: BTreeMap<ClaimId, u64>,
 }
 
 impl ClaimStore {
     fn set_indexed(&mut self, claim: &Claim, is_present: bool) {
         if claim.is_countable() {
             self.borrowers.set_presence(claim, is_present);
-        }
-        if !claim.is_released() || claim.is_changed() {
             let key = (claim.hold_id.clone(), claim.id);
             set_presence(&mut self.by_hold, key, is_present);
         }
@@ -103,6 +103,7 @@ impl ClaimStore {
         let claim = self.claims.remove(&id).expect("an index has the claim");
         self.set_indexed(&claim, false);
         self.published_ids.remove(&id);
+        self.tentative_deletions.remove(&id);
         self.uncommitted_ids.remove(&id);
     }
 
@@ -129,7 +130,29 @@ impl ClaimStore {
         }
     }
 
+    /// Keeps counting `claim`, which this agent has just deleted, until [`Self::confirm_deletion`].
+    pub fn begin_deletion(&mut self, claim: &Claim) {
+        self.tentative_deletions.insert(claim.id, claim.version);
+    }
+
+    fn is_tentative_deletion(&self, claim: &Claim) -> bool {
+        self.tentative_deletions.get(&claim.id) == Some(&claim.version)
+    }
+
+    pub fn list_tentative_deletions(&self) -> impl Iterator<Item = &Arc<Claim>> {
+        (self.tentative_deletions.keys().map(|id| &self.claims[id]))
+            .filter(|claim| self.is_tentative_deletion(claim))
+    }
+
+    /// Records that the shards have `claim`.
+    pub fn confirm_deletion(&mut self, claim: &Claim) {
+        if self.is_tentative_deletion(claim) {
+            self.tentative_deletions.remove(&claim.id);
+        }
+    }
+
     pub fn mark_committed(&mut self, claim: &Claim) {
+        self.confirm_deletion(claim);
         if !(self.get_claim(claim.id)).is_some_and(|known| known.is_later_than(claim)) {
             self.uncommitted_ids.remove(&claim.id);
         }
@@ -251,12 +274,15 @@ impl ClaimStore {
             let is_replaced = |claim: &Claim| {
                 own_claim.is_some_and(|own| {
                     let is_funded_together = own.get_funding().and(claim.get_funding()).is_some();
-                    own.hold_id == claim.hold_id && (!claim.is_changed() || is_funded_together)
+                    own.hold_id == claim.hold_id
+                        && (claim.state <= ClaimState::Deleted || is_funded_together)
                 })
             };
             let ids = (row.applicants.iter()).flat_map(|id| self.borrowers.list_claim_ids(id));
             let row_claims = ids.map(|id| &self.claims[id]).filter(|claim| {
-                (claim.is_active(clocks.get_time(claim)) || claim.get_booking().is_some())
+                (claim.is_active(clocks.get_time(claim))
+                    || claim.get_booking().is_some()
+                    || self.is_tentative_deletion(claim))
                     && !is_replaced(claim)
             });
             claims.extend(row_claims.map(|claim| RowClaim {

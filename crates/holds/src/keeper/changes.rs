@@ -177,7 +177,14 @@ impl HoldKeeper {
             let Some(claims) = decide(state)? else {
                 return Ok(None);
             };
-            claims.iter().for_each(|claim| state.merge_claim(claim));
+            for claim in &claims {
+                let was_active =
+                    (state.store.get_claim(claim.id)).is_some_and(|known| !known.is_released());
+                state.merge_claim(claim);
+                if was_active && claim.is_released() {
+                    state.store.begin_deletion(claim);
+                }
+            }
             (epoch, claims)
         };
         drop(attempt);

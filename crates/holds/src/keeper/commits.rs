@@ -5,10 +5,15 @@
 use std::sync::Arc;
 
 use bulwark_types::hold_table::MAX_WRITTEN_ENTRY_COUNT;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{HoldError, HoldKeeper};
-use crate::{cipher::build_entry, claim::Claim, host::Host, timing::SYNC_INTERVAL};
+use crate::{
+    cipher::build_entry,
+    claim::Claim,
+    host::Host,
+    timing::{REPLICATION_TIMEOUT, SYNC_INTERVAL},
+};
 
 impl HoldKeeper {
     /// Returns once `claims` outlast any disk, and every later vote has them.
@@ -64,6 +69,17 @@ impl HoldKeeper {
             true => Ok(()),
             false => self.confirm_changes(host, &claims, epoch).await,
         }
+    }
+
+    /// Completes this agent's deletions after a join, since a repeat may have confirmed them while it was fenced.
+    pub(super) async fn complete_deletions(&self, host: &impl Host) {
+        let claims = Vec::from_iter(self.state.lock().store.list_tentative_deletions().cloned());
+        // After a failure they take effect too, as they would after a restart.
+        drop(timeout(REPLICATION_TIMEOUT, self.commit_changes(host, &claims)).await);
+        let store = &mut self.state.lock().store;
+        claims
+            .iter()
+            .for_each(|claim| store.confirm_deletion(claim));
     }
 
     pub(super) async fn commit_changes_forever(&self, host: &impl Host) {

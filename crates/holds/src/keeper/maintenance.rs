@@ -112,6 +112,7 @@ impl HoldKeeper {
             let new_epoch = timeout(LOOKUP_INTERVAL, new_epoch).await.ok();
             if new_epoch.is_some() {
                 self.request_write();
+                self.complete_deletions(host).await;
             }
             // The agent that has submitted a job usually announces its outcome within one interval.
             let former_ids = std::mem::take(&mut seen_ids);

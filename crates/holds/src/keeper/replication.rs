@@ -26,7 +26,7 @@ const MIN_OBSOLETE_RECORD_COUNT: usize = 4096;
 /// A request between agents of one bank. It travels over TLS.
 #[derive(Serialize, Deserialize)]
 pub(super) enum SiblingMessage {
-    /// The [`Reply`] has the funded claims of the holds to which `claims` add one.
+    /// The [`Reply`] has the funded claims of the holds to which `claims` add one, and the changes that replace theirs.
     Store {
         claims: Vec<Arc<Claim>>,
         /// Whether the receiver answers only once its file has the claims.
@@ -165,6 +165,7 @@ impl HoldKeeper {
             }
             SiblingMessage::Store { claims, needs_sync } => {
                 self.merge_claims(&claims);
+                (claims.iter()).for_each(|claim| self.state.lock().store.confirm_deletion(claim));
                 if needs_sync {
                     timeout(REPLICATION_TIMEOUT, self.sync_file()).await.ok()?;
                 }
@@ -174,7 +175,11 @@ impl HoldKeeper {
                     .filter(|claim| claim.state == ClaimState::Submitted))
                 .flat_map(|claim| state.store.list_hold_claims(&claim.hold_id))
                 .filter(|claim| claim.get_funding().is_some());
-                Some(state.encode_reply(funded_claims, false))
+                let later_claims = claims.iter().filter_map(|claim| {
+                    (state.store.get_claim(claim.id))
+                        .filter(|known| claim.is_changed() && known.is_later_than(claim))
+                });
+                Some(state.encode_reply(funded_claims.chain(later_claims), false))
             }
             SiblingMessage::Prepare(hold_id) => Some(self.answer_preparation(&hold_id).await),
             SiblingMessage::Get(ids) => {

@@ -273,3 +273,34 @@ fn change_that_one_agent_has_shown_is_at_every_agent() {
         })
     }
 }
+
+#[test]
+fn deletion_that_a_crash_can_undo_releases_nothing() {
+    let mut undone_count = 0;
+    for timeout_ms in 0..60 {
+        run_world(0, 1, 1, async |world| {
+            let process = world.get_process(0);
+            process.run_check(build_request("h-1", 700), Approved).await;
+            let (file, table) = (world.read_file(0), world.shards.borrow()[0].table.clone());
+            let deletion = timeout(
+                Duration::from_millis(timeout_ms),
+                process.delete_hold(false, None),
+            );
+            if deletion.await.is_err() {
+                let cents = process.count_cents(0).await;
+                // The crash loses the writes in flight.
+                world.crash_agent(0);
+                sleep_ms(100).await;
+                world.shards.borrow_mut()[0].table = table;
+                world.replace_file(0, file);
+                assert_eq!(
+                    world.get_process(0).count_cents(0).await,
+                    cents,
+                    "{timeout_ms}"
+                );
+                undone_count += 1;
+            }
+        })
+    }
+    assert!(undone_count > 20);
+}
