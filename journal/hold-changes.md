@@ -49,3 +49,18 @@ one-way cuts and earlier books to the faults of `model.rs`.
 
 Each of seven `tests/mutations/hold-*.patch` reverts one fix. Six failed the model in 12 to 109 of 120 seeds, and a test of their own. The seventh, for slow disks, failed only its own test. It fails 5 of 12 seeds now that each run ends with slow disks
 at all agents. The other tests were not run without their fixes; the testers' scripts failed before them, and pass now.
+
+Before the last fix, 16,500 seeds of the two modes gave three failures, all of [one bug](bugs/undone-deletion-leaves-gap.md). After it, the 240 default runs and 400 further seeds pass.
+An independent recorder of clients found no violation in two runs under faults, with 4,840 jobs and holds on 60% of the applications. With 109,000 deleted claims, the slowest check at midnight took 0.25 s, as before it.
+
+## Cost
+
+Checks with a hold, at 20 checks/s: four banks with two agents each, two shards, and a 20 ms round trip, on four cores of a busy host. The runs alternated. 28eb9ef9 was a release build and the new code a dev build, so the change is an upper bound.
+
+| Build | p50 in ms | p99 in ms |
+|---|---|---|
+| 28eb9ef9 | 276, 285, 288 | 307, 338, 319 |
+| With these fixes | 338, 354, 358 | 374, 412, 395 |
+
+Two round trips of that are the lookup of the key. Checks without a hold take no new step. The capacity was not measured. An entry has 320 instead of 288 bytes.
+Untried: look the key up while the copy in the second shard is written, if no sibling may read that copy before the lookup has ended.
