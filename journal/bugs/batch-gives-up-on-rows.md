@@ -11,3 +11,6 @@
 **Test.** `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. The outage, its timer and the lost outcome are shown only by the tester's scripts, and have no test in the project.
 
 **Cost.** A run does not repeat its own incomplete checks, since each costs a fee and a query. It still pays for all rows that it submits while a few banks are missing.
+
+**Two regressions of that fix**, which a second independent model tester found. Each rerun during a bank's outage paid for every incomplete row again, and three exhausted the borrowers' budgets; a rerun now repeats them only if the cluster's status shows every bank.
+Rows that named a dead bank kept all slots and stopped the run; only a consortium-wide check now waits. Test: `test_rerun_pays_again_only_once_the_missing_bank_is_back`.

@@ -13,3 +13,6 @@ The leader does not judge by the matched index, since a follower in a long snaps
 **Tests.** `a_replica_with_a_hung_disk_is_excluded_and_four_resume_without_it`, `a_replica_with_a_slow_disk_is_not_excluded`. The first failed without the fix.
 
 **Cost.** One byte in each peer message. The exclusion comes 3.5 s after the write began; two restarts before that still wait for the disk.
+
+A second independent model tester showed a further cost. A stall of over 3.5 s now excludes a replica, so if two others crash before its readmission, the shard [waits for one of them](excluded-replica-blocks-majority.md). 28eb9ef9 served in that case.
+The fix stays: it replaces an outage after one hung disk and two planned restarts with one that needs three overlapping faults.

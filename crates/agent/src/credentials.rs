@@ -139,6 +139,8 @@ impl Credentials {
         mut text: watch::Receiver<Arc<String>>,
         report: FaultReport,
     ) {
+        // The file can have changed since the start read it.
+        text.mark_changed();
         while text.changed().await.is_ok() {
             let result = self.apply_text(&text.borrow_and_update());
             report.set_cause(result.err().map(|error| format!("{error:#}")));
@@ -211,6 +213,25 @@ mod tests {
             let results = tokens.map(|token| credentials.find_caller(token).is_some());
             assert_eq!(results, [true, false, false], "{text}");
         }
+    }
+
+    #[tokio::test]
+    async fn text_that_has_changed_during_the_start_is_applied() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let [first, second] = [(); 2].map(|()| {
+            AgentConfig::generate(address, PositionSourceConfig::None {}, &mut rand::rng())
+        });
+        let table =
+            toml::Table::from_iter([("agent".into(), toml::Value::try_from(&second).unwrap())]);
+        let (credentials, text) = (
+            Credentials::new(&first).unwrap(),
+            watch::channel(Arc::new(table.to_string())).1,
+        );
+        let report = bulwark_node::Readiness::default().build_report("configuration");
+        credentials.clone().follow_file(text, report).await;
+        let results = [first, second]
+            .map(|config| credentials.find_caller(config.api_token.expose()).is_some());
+        assert_eq!(results, [false, true]);
     }
 
     #[test]

@@ -17,7 +17,8 @@ use std::{
 
 use anstream::{eprintln, println};
 use anyhow::{Context, bail, ensure};
-use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_messages::document::{CheckRequest, ClusterStatus, DocumentState, JobDocument};
+use bulwark_types::ids::NodeId;
 use futures::{StreamExt, stream};
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use rand::Rng;
@@ -80,6 +81,14 @@ struct Check {
     first_job_number: u32,
 }
 
+impl Check {
+    /// The outage of a named contributor must not hold up the checks that name others.
+    fn is_consortium_wide(&self) -> bool {
+        serde_json::from_str::<CheckRequest>(self.request.get())
+            .is_ok_and(|request| request.contributors.is_none())
+    }
+}
+
 /// The agent's last word on a check.
 enum Answer {
     /// The number in the job's key, and its terminal document, parsed and as it was received.
@@ -119,9 +128,16 @@ pub async fn run_batch(arguments: BatchArguments) -> anyhow::Result<ExitCode> {
         let repeated_count = row_count - check_count;
         eprintln!("skipping the rows that repeat an earlier row: {repeated_count}");
     }
-    let mut summary = (output.resume_checks(&mut checks))
+    let can_complete =
+        (client.fetch_json("/v1/cluster").await).is_ok_and(|status| has_all_banks(&status));
+    let mut summary = (output.resume_checks(&mut checks, can_complete))
         .with_context(|| format!("--output {}", directory.display()))?;
     let finished_count = check_count - checks.len();
+    if summary.has_incomplete() {
+        eprintln!(
+            "keeping the incomplete results, since GET /v1/cluster does not show that every bank is back"
+        );
+    }
     if checks.is_empty() {
         eprintln!("every check already has a result; for a new review, pass another --output");
     } else {
@@ -147,6 +163,22 @@ pub async fn run_batch(arguments: BatchArguments) -> anyhow::Result<ExitCode> {
         true => ExitCode::SUCCESS,
         false => NO_VERDICT_EXIT_CODE.into(),
     })
+}
+
+/// Returns whether every bank that checks ask has an agent that answers in time.
+fn has_all_banks(status: &ClusterStatus) -> bool {
+    let view = &status.agent_view;
+    let mut delays_ms = BTreeMap::new();
+    for &(node, delay_ms) in &view.agent_delays_ms {
+        if let NodeId::Agent(agent) = node
+            && !view.unasked_banks.contains(&agent.bank)
+        {
+            let min_delay_ms = delays_ms.entry(agent.bank).or_insert(delay_ms);
+            *min_delay_ms = delay_ms.min(*min_delay_ms);
+        }
+    }
+    status.shards.values().any(Option::is_some)
+        && delays_ms.into_values().all(|delay_ms| delay_ms == 0)
 }
 
 fn create_progress_bar(finished_count: usize, check_count: usize) -> anyhow::Result<ProgressBar> {
@@ -239,7 +271,9 @@ impl Sender {
                     );
                     let reason = problem.get("reason").and_then(Value::as_str);
                     match status.as_u16() {
-                        424 if reason.is_some_and(|reason| OUTAGE_REASONS.contains(&reason)) => {
+                        424 if reason.is_some_and(|reason| OUTAGE_REASONS.contains(&reason))
+                            && check.is_consortium_wide() =>
+                        {
                             Some(cause)
                         }
                         400 | 409 | 410 | 413 | 422 | 424 => {

@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -10,8 +11,9 @@ use bulwark_types::{
     config::{CONFIG_FORMAT_VERSION, NodeConfig},
     ids::NodeId,
 };
+use tokio::sync::watch;
 
-use crate::{convert_toml, parse_toml};
+use crate::{FaultReport, convert_toml, parse_toml, reload_on_change};
 
 /// The `[agent]` table of a configuration file, if it has one.
 pub type AgentTable = Option<toml::Table>;
@@ -29,11 +31,25 @@ pub struct ConfigFile {
     pub directory: PathBuf,
 }
 
-/// Fails for an empty file, which an editor may be overwriting.
-pub(crate) fn read_config_text(path: &Path) -> Result<String> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(!bytes.is_empty(), "{} is empty", path.display());
-    Ok(String::from_utf8_lossy(&bytes).into())
+/// Follows the text of the file at `path`, valid or not, and reports a file with which the process could not start.
+pub(crate) fn watch_config_text(
+    path: PathBuf,
+    report: FaultReport,
+) -> Result<watch::Receiver<Arc<String>>> {
+    let (sender, mut receiver) = watch::channel(Arc::<String>::default());
+    let paths = vec![path.clone()];
+    let load_file = move || {
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        // An editor may be overwriting an empty file, and one with a zero byte is UTF-16 or damaged.
+        if !bytes.is_empty() && !bytes.contains(&0) {
+            let text = Arc::new(String::from_utf8_lossy(&bytes).into_owned());
+            sender.send_if_modified(|current| std::mem::replace(current, text.clone()) != text);
+        }
+        ConfigFile::load(&path).map(drop)
+    };
+    reload_on_change(paths, None, report, load_file, |(), ()| {})?;
+    receiver.mark_unchanged();
+    Ok(receiver)
 }
 
 fn take_agent_table(table: &mut toml::Table) -> Result<AgentTable> {

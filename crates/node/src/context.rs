@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     AgentTable, ConfigFile, Readiness,
-    config_file::read_config_text,
+    config_file::watch_config_text,
     create_data_directory,
     identity::{check_keys_forever, watch_identity, watch_root_secret},
     records::watch_records,
@@ -107,11 +107,9 @@ impl NodeContext {
         Ok(Self {
             config,
             agent_table: file.agent_table,
-            config_text: watch_path(
+            config_text: watch_config_text(
                 file.path,
-                None,
                 readiness.build_report("configuration file"),
-                |path, _| read_config_text(path),
             )?,
             config_directory: file.directory,
             root_secret,

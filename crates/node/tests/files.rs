@@ -132,6 +132,23 @@ async fn failed_reload_is_a_fault_and_is_repeated_without_a_change() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn configuration_that_would_fail_a_start_is_a_fault() {
+    let installation = Installation::create();
+    let context = installation.open_context().unwrap();
+    let misplaced = format!("api_token = 'x'{CONFIG}");
+    for (text, expected_text, has_fault) in [
+        (&*misplaced, &*misplaced, true),
+        ("f\0o\0", &*misplaced, true),
+        (CONFIG, CONFIG, false),
+    ] {
+        installation.replace_file("node.toml", text);
+        wait_for_reload().await;
+        assert_eq!(**context.config_text.borrow(), expected_text);
+        assert_eq!(context.readiness.has_fault(), has_fault);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_policy_is_loaded_and_a_malformed_one_changes_nothing() {
     let installation = Installation::create();
     let context = installation.open_context().unwrap();

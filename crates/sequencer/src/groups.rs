@@ -56,9 +56,7 @@ pub(crate) struct Groups {
 }
 
 impl Groups {
-    /// Omits the draining groups, whose key shares may have leaked.
-    pub fn apply_views(&mut self, mut views: Vec<GroupView>, now: Timestamp) {
-        views.retain(|view| !view.facts.is_draining);
+    pub fn apply_views(&mut self, views: Vec<GroupView>, now: Timestamp) {
         let unusable_count = self.unusable_groups.len();
         (self.unusable_groups).retain(|_, time| now < time.add_ms(UNUSABLE_GROUP_LIFETIME_MS));
         self.has_changed |= unusable_count != self.unusable_groups.len()
@@ -68,6 +66,11 @@ impl Groups {
 
     pub fn list_facts(&self) -> impl Iterator<Item = &GroupFacts> + Clone {
         self.views.iter().map(|view| &view.facts)
+    }
+
+    /// Omits the draining groups, whose key shares may have leaked.
+    fn list_accepting_groups(&self) -> impl Iterator<Item = &GroupFacts> + Clone {
+        self.list_facts().filter(|facts| !facts.is_draining)
     }
 
     /// Returns the groups of the best tier, and those that would be as good if they were available. The view has
@@ -85,8 +88,8 @@ impl Groups {
                 is_operated,
             )
         };
-        let best_tier = self.list_facts().map(get_tier).min();
-        (self.list_facts())
+        let best_tier = self.list_accepting_groups().map(get_tier).min();
+        (self.list_accepting_groups())
             .filter(move |facts| best_tier.is_some_and(|best| get_tier(facts).1 <= best.1))
     }
 
@@ -108,7 +111,9 @@ impl Groups {
     /// Returns whether the members in `reader_mask` suffice. The lease of a group that has left the view fails anyway.
     pub fn can_evaluate(&self, group: GroupId, header: &JobHeader, reader_mask: u8) -> bool {
         let facts = self.list_facts().find(|facts| facts.group == group);
-        is_quorum(reader_mask) && facts.is_none_or(|facts| facts.can_evaluate(header, reader_mask))
+        is_quorum(reader_mask)
+            && facts
+                .is_none_or(|facts| !facts.is_draining && facts.can_evaluate(header, reader_mask))
     }
 
     /// Returns the eligible groups with which `row` most likely succeeds. It is empty if no group is running.
@@ -151,7 +156,7 @@ impl Groups {
                 .filter_map(rank_group),
         );
         match ranked.iter().min() {
-            None if self.views.is_empty() => Ok(Vec::new()),
+            None if self.list_accepting_groups().next().is_none() => Ok(Vec::new()),
             None => Err(RowError::NoEvaluators),
             Some((best_rank, _)) => Ok((ranked.iter())
                 .filter_map(|(rank, group)| (rank == best_rank).then_some(*group))

@@ -154,6 +154,8 @@ impl TestWorld {
         let mut config = AgentConfig::generate(find_free_address(), positions, &mut rng);
         config.query_budget.max_query_count = 5;
         let table = toml::Table::try_from(&config).unwrap();
+        let text = toml::Table::from_iter([("agent".into(), table.clone().into())]).to_string();
+        context.config_text = tokio::sync::watch::channel(text.into()).1;
         context.agent_table = Some(table);
         context.api_runtime = Some(API_RUNTIME.handle().clone());
         let readiness = context.readiness.clone();

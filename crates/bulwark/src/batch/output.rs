@@ -128,10 +128,12 @@ impl OutputDirectory {
     }
 
     /// Removes the `checks` that have a complete verdict, and counts them. The others get their next job number, and
-    /// their results move to [`REPLACED_FILE`], as do damaged lines.
+    /// their results move to [`REPLACED_FILE`], as do damaged lines. An incomplete verdict stays unless a repeat, which
+    /// costs a fee and a query, `can_complete`.
     pub fn resume_checks(
         &mut self,
         checks: &mut BTreeMap<CheckId, Check>,
+        can_complete: bool,
     ) -> anyhow::Result<Summary> {
         let (results_path, replaced_path) =
             (self.path.join(RESULTS_FILE), self.path.join(REPLACED_FILE));
@@ -143,7 +145,10 @@ impl OutputDirectory {
         let (mut kept, replaced_length) = (Vec::new(), replaced.len());
         for line in split_lines(&results) {
             let is_kept = match self.parse_result(line) {
-                Some(result) if has_complete_verdict(&result.document) => {
+                Some(result)
+                    if has_complete_verdict(&result.document)
+                        || (result.document.verdict.is_some() && !can_complete) =>
+                {
                     if checks.remove(&result.id).is_some() {
                         summary.count_job(&result.document);
                     }
@@ -244,6 +249,10 @@ impl Summary {
             None if document.state == DocumentState::Expired => &mut self.expired,
             None => &mut self.failed,
         } += 1;
+    }
+
+    pub fn has_incomplete(&self) -> bool {
+        self.incomplete > 0
     }
 
     pub fn has_all_verdicts(&self) -> bool {
