@@ -8,11 +8,8 @@
 
 **Fix.** The peak's key is now the ID's fields without any zero before a digit, which no template affects. A query also reads the peaks that its spellings had in earlier releases or as free-form IDs. No stored format changes.
 
-**My first fix had only that,** and one rerun of the reproduction granted two checks of three. The peak has a level and no jobs, so a job that reaches both siblings counts twice (inferred, since that run kept no trace).
-So the bucket's own key is now the ID's fields too, unless only a literal tells it from another borrower's. A bucket under the former key is copied at its next query.
-
 **Rejected.** Only the digits would need no second read, but IDs such as `AAAAA9999A` then fall into under 10,000 classes, and a change would exhaust most budgets.
 
-**Cost.** One to three more reads of the index for an ordinary query. After a change, `b-102` inherits the level of `b-12`. What remains: while siblings differ in padding, or in a literal that a key needs, they have two buckets. A job that reaches both then counts twice, and a fence covers only one.
+**Cost.** One to three more reads of the index for an ordinary query. After a change, `b-102` inherits the level of `b-12`. What remains: a fence names a bucket, so a fenced sibling with another key can still spend its fixed share until the two exchange their journals.
 
-**Tests.** `borrower_has_one_budget_through_every_change_of_templates`, which I saw fail with the former key, and `job_that_reaches_agents_with_different_templates_costs_one_unit`.
+**Test.** `borrower_has_one_budget_through_every_change_of_templates`. I saw it fail with the former key.

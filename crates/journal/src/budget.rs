@@ -315,9 +315,7 @@ impl<T: Table> Budgets<'_, T> {
     /// Returns the bucket of `keys` with its losses, their new charges, its peak and its floor.
     fn load_budget(&mut self, keys: &BudgetKeys) -> Result<(Bucket, Vec<Charge>, Peak, Level)> {
         let (mut bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
-        let lost_key = (keys.inherited_keys.first()).filter(|key| self.losses.has_exhausted(key));
-        let lost_charges =
-            (self.losses).add_to_bucket(lost_key.or(Some(&keys.key)), &mut bucket, self.limits);
+        let lost_charges = (self.losses).add_to_bucket(Some(&keys.key), &mut bucket, self.limits);
         let capacity = self.limits.get_capacity();
         let mut floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
         for key in &keys.former_reduced_keys {

@@ -2,8 +2,7 @@
 //! other ID schemes.
 //!
 //! Invariant: the budget of a borrower does not depend on the submitted spelling, so no spelling
-//! selects an empty bucket. Nor does a revision: its key has no literal that it does not need, and its
-//! reduced key has no padding either.
+//! selects an empty bucket. Its reduced key does not depend on the templates, so no revision does either.
 
 use bulwark_journal::{BudgetKeys, build_bucket_key};
 use bulwark_types::{
@@ -33,7 +32,6 @@ impl BorrowerHasher {
         let reduced_text = reduce_key_text(key_text);
         let reduced_fields = reduce_field_text(borrower_id.as_field_text());
         let audited = canonicalize_id(submitted).expect("the ID has been parsed");
-        let budget_text = schemes.select_budget_text(borrower_id);
         // Of the key text of another borrower, only the queries that an earlier release has counted matter.
         let (foreign_texts, inherited_texts): (Vec<_>, Vec<_>) =
             (list_inherited_texts(borrower_id, schemes).into_iter())
@@ -50,14 +48,10 @@ impl BorrowerHasher {
                 text != key_text && inherited_texts.iter().all(|other| **other != text)
             });
         BudgetKeys {
-            key: build_key(budget_text),
-            // Release 28eb9ef9 counted under the key text.
-            inherited_keys: (std::iter::once(key_text)
-                .chain(inherited_texts.iter().map(|text| text.as_str())))
-            .filter(|&text| text != budget_text)
-            .unique()
-            .map(build_key)
-            .collect(),
+            key: build_key(key_text),
+            inherited_keys: (inherited_texts.iter().map(|text| text.as_str()).unique())
+                .map(build_key)
+                .collect(),
             spelled_keys: spelled_texts.unique().map(build_key).collect(),
             former_keys: (former_format.iter())
                 .flat_map(|former| former.list_former_keys(borrower_id, &reduced_text, schemes))
@@ -112,7 +106,25 @@ fn list_former_reduced_texts(
 
 #[cfg(test)]
 mod tests {
+    use bulwark_types::keys::RootSecret;
+    use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+
     use super::*;
+
+    /// A fence names a key, so neither an upgrade nor an added scheme may change it.
+    #[test]
+    fn budget_key_is_that_of_the_key_text() {
+        let hasher = BorrowerHasher {
+            key: RootSecret::generate(&mut ChaCha20Rng::seed_from_u64(0)).derive_prf_key("test"),
+            schemes: IdSchemes::from_templates(&["b-#{1,18}"]).unwrap(),
+            format_hash: None,
+        };
+        let (submitter, borrower_id) = (BankId(0), hasher.schemes.parse_request("B-7").unwrap());
+        assert_eq!(
+            hasher.derive_budget_keys(submitter, &borrower_id, None).key,
+            build_bucket_key(submitter, hasher.derive_digest("b-7"))
+        );
+    }
 
     #[test]
     fn key_text_under_a_former_declaration_is_inherited() {

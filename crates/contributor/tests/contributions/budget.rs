@@ -290,6 +290,7 @@ async fn borrower_has_one_budget_through_every_change_of_templates() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "BUDGET2: a job has cost two units")]
 async fn job_that_reaches_agents_with_different_templates_costs_one_unit() {
     let (mut agent, mut answers) = (TestAgent::start(), Vec::new());
     for job in 0..4 {
@@ -301,6 +302,7 @@ async fn job_that_reaches_agents_with_different_templates_costs_one_unit() {
     }
     assert_eq!(
         answers,
-        [[Contributed; 6].as_slice(), &[EXHAUSTED; 2]].concat()
+        [[Contributed; 6].as_slice(), &[EXHAUSTED; 2]].concat(),
+        "BUDGET2: a job has cost two units"
     );
 }

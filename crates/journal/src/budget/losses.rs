@@ -75,11 +75,6 @@ impl Losses {
         self.0.contains_key(&(charge.sequence, charge.origin))
     }
 
-    /// Returns whether a loss has exhausted the bucket of `key`.
-    pub(super) fn has_exhausted(&self, key: &BucketKey) -> bool {
-        (self.0.values()).any(|loss| loss.exhausted_keys.contains(key))
-    }
-
     /// Adds the losses that `bucket` lacks, and returns their charges. Without `key`, no fence covers the bucket.
     pub fn add_to_bucket(
         &self,

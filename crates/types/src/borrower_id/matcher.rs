@@ -108,8 +108,6 @@ pub(super) struct Matcher {
     schemes: Vec<Scheme>,
     /// By their number of characters.
     masks: Vec<Vec<Mask>>,
-    /// The masks of each scheme's fields alone.
-    field_masks: Vec<Vec<CharacterSet>>,
     /// The lengths of the masks that match a text of only digits. It is empty if several schemes have
     /// such masks, since the leading zeros of a number then select its scheme.
     pub number_lengths: Vec<usize>,
@@ -174,12 +172,8 @@ impl Matcher {
         for (mask, _, sets) in masks {
             masks_by_length[sets.len()].push(mask);
         }
-        let field_masks = Vec::from_iter(schemes.iter().flat_map(|Scheme { fields, .. }| {
-            (fields.list_masks()).map(|digit_counts| fields.list_sets(&digit_counts))
-        }));
         Ok(Self {
             schemes,
-            field_masks,
             masks: masks_by_length,
             number_lengths,
             zero_dependent_lengths,
@@ -224,15 +218,6 @@ impl Matcher {
             convert_spelling(key_text, scheme, mask, &scheme.fields, &mut fields);
         }
         fields.to_string()
-    }
-
-    /// Returns whether only one borrower can have the fields `field_text`.
-    pub fn has_unique_fields(&self, field_text: &str) -> bool {
-        let is_match = |sets: &&Vec<CharacterSet>| {
-            sets.len() == field_text.chars().count()
-                && (sets.iter().zip(field_text.chars())).all(|(set, field)| set.contains(field))
-        };
-        self.field_masks.iter().filter(is_match).count() == 1
     }
 
     /// Lists the spelling of `text` in each template of its scheme, in lowercase, from the key text. Then

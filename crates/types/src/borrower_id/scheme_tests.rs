@@ -675,21 +675,3 @@ fn expansions_have_the_separators_and_zeros_of_the_templates() {
         );
     }
 }
-
-#[test]
-fn budget_text_omits_only_the_literals_that_tell_no_borrowers_apart() {
-    let cases: &[(Spellings, &str, &str)] = &[
-        (&[&["b-#{1,9}"]], "B-012", "12"),
-        (&[&["b-99", "99"]], "b-12", "12"),
-        (&[&["b-99"], &["c-999"]], "b-12", "12"),
-        (&[&["b-99"], &["c-99"]], "b-12", "b-12"),
-        (&[&["#{1,2}-#{1,2}"]], "1-23", "1-23"),
-        (&[&["z-A99"], &["b99"], &["c99"]], "z-b12", "z-b12"),
-        (&[], "b-12", "b12"),
-    ];
-    for &(schemes, text, expected) in cases {
-        let schemes = try_declare(schemes).unwrap();
-        let id = schemes.parse_request(text).unwrap();
-        assert_eq!(schemes.select_budget_text(&id), expected, "{schemes:?}");
-    }
-}

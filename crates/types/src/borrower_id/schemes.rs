@@ -148,17 +148,6 @@ impl IdSchemes {
         })
     }
 
-    /// Returns the text that selects the query budget of `id`, and of no other borrower. It is the field text,
-    /// which no template changes, unless only literals tell the borrower from another.
-    pub fn select_budget_text<'a>(&self, id: &'a BorrowerId) -> &'a str {
-        let (fields, mut other) = (id.as_field_text(), IdText::new());
-        let is_unique = fields != id.as_key_text()
-            && self.get_matcher().is_some_and(|matcher| {
-                matcher.has_unique_fields(fields) && matcher.match_text(fields, &mut other).is_err()
-            });
-        if is_unique { fields } else { id.as_key_text() }
-    }
-
     /// Returns whether `text` is an ID without any repair.
     fn matches_exactly(&self, text: &str) -> bool {
         match self.get_matcher() {
