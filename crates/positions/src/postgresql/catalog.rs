@@ -5,6 +5,9 @@ use postgres_protocol::escape::escape_identifier;
 
 use super::connection::Connection;
 
+/// `FirstNormalObjectId`: an object with a lower OID is built in, and no DDL alters it.
+pub const FIRST_USER_OID: u32 = 16_384;
+
 const NAME_QUERY: &str = "
     SELECT oid, format('%s.%I', relnamespace::regnamespace, relname), relkind IN ('r', 'p', 'v')
     FROM pg_class WHERE oid = to_regclass($1)";

@@ -11,7 +11,10 @@ use regex::{Captures, Regex};
 use serde_json::{Value, json};
 
 use super::{
-    catalog::{Dependency, ObjectKind, check_collation_versions, format_array, list_used_columns},
+    catalog::{
+        Dependency, FIRST_USER_OID, ObjectKind, check_collation_versions, format_array,
+        list_used_columns,
+    },
     connection::{Connection, DISABLE_TRANSACTION_TIMEOUT, format_settings},
     determinism::{check_determinism, list_used_virtual_columns},
     inlined_views::inline_views,
@@ -33,8 +36,6 @@ const MAX_TRANSACTION_CHANGE_COUNT: u32 = 100_000;
 const MAX_READ_CHANGE_COUNT: u32 = 500_000;
 /// A row with longer keys logs the need for a snapshot, since an index entry has at most 2,704 bytes.
 const MAX_KEY_BYTE_COUNT: u32 = 2000;
-/// `FirstNormalObjectId`: no DDL alters a type with a lower OID.
-const FIRST_USER_OID: u32 = 16_384;
 /// Delimits the bodies of the installed functions.
 const DOLLAR_QUOTE: &str = "$bulwark$";
 const INLINED_VIEWS_KEY: &str = "inlined_views";
@@ -43,6 +44,9 @@ const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config 
 const TRIGGER_QUERY: &str = "
     SELECT tgrelid, proname::text FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
     WHERE pronamespace = $1::regnamespace AND tgenabled = 'A' AND tgtype = 29 AND tgqual IS NULL AND tgattr = ''";
+const ENABLED_TRIGGER_QUERY: &str = "
+    SELECT tgrelid, proname::text, tgrelid::regclass::text FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE pronamespace = $1::regnamespace AND tgenabled <> 'D'";
 const OBJECT_QUERY: &str = "
     SELECT to_regclass($1 || '.loan_changes')::oid,
         ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace($1) ORDER BY oid)";
@@ -343,6 +347,29 @@ impl<'a> ChangeLog<'a> {
         )
     }
 
+    /// Returns each table that needs a trigger, with the name of the trigger's function.
+    fn list_expected_triggers(&self) -> Vec<(&'a Dependency, String)> {
+        let tables = (self.layout.list_followed_objects().into_iter())
+            .filter(|object| object.kind == ObjectKind::Table);
+        Vec::from_iter(tables.filter_map(|table| {
+            let index = (self.tables.iter()).position(|(root, _)| root.oid == table.root_oid)?;
+            Some((table, format!("record_change_{index}")))
+        }))
+    }
+
+    /// Returns the tables that have kept a trigger from before a renaming or `NO INHERIT`. They log
+    /// keys that the followed table rightly lacks, so a missing row then proves no damaged index.
+    pub async fn list_former_tables(&self, connection: &Connection) -> Result<BTreeSet<String>> {
+        let expected_triggers = HashSet::<(u32, String)>::from_iter(
+            (self.list_expected_triggers().into_iter()).map(|(table, name)| (table.oid, name)),
+        );
+        let rows = (connection.query_rows(ENABLED_TRIGGER_QUERY, &[self.schema])).await?;
+        Ok((rows.iter())
+            .filter(|row| !expected_triggers.contains(&(row.get(0), row.get(1))))
+            .map(|row| row.get(2))
+            .collect())
+    }
+
     /// Fails unless the change log is installed and complete. Returns the query for the fingerprint
     /// that changes if it may no longer be so, and the strategy for reads.
     pub async fn check_installation(
@@ -379,15 +406,11 @@ impl<'a> ChangeLog<'a> {
         let rows = connection.query_rows(TRIGGER_QUERY, &[schema]).await?;
         let triggers: HashSet<(u32, String)> =
             rows.iter().map(|row| (row.get(0), row.get(1))).collect();
-        for (index, (root, _)) in self.tables.iter().enumerate() {
-            for table in (dependencies.iter())
-                .filter(|table| table.kind == ObjectKind::Table && table.root_oid == root.oid)
-            {
-                ensure!(
-                    triggers.contains(&(table.oid, format!("record_change_{index}"))),
-                    "the change log's trigger on {table} is missing or not ENABLE ALWAYS; run CALL {schema}.install_triggers()"
-                );
-            }
+        for (table, function_name) in self.list_expected_triggers() {
+            ensure!(
+                triggers.contains(&(table.oid, function_name)),
+                "the change log's trigger on {table} is missing or not ENABLE ALWAYS; run CALL {schema}.install_triggers()"
+            );
         }
         check_collation_versions(connection, &dependencies).await?;
         let mut oids: [Vec<u32>; 2] = [vec![relation.oid, log_oid], objects.try_get(1)?];

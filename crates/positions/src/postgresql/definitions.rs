@@ -184,12 +184,17 @@ impl Definitions {
 
     /// Returns an SQL array of the OIDs in all fields with one of `field_names`.
     fn format_oids(&self, field_names: &[&str]) -> String {
+        format_array(self.list_oids(field_names))
+    }
+
+    /// Returns the OIDs in all fields with one of `field_names`.
+    pub fn list_oids(&self, field_names: &[&str]) -> BTreeSet<u32> {
         let oids = (self.list_nodes())
             .flat_map(|node| &node.fields)
             .filter(|(name, _)| field_names.contains(&name.as_str()))
             .flat_map(|(_, value)| value.items.iter().chain([value]))
             .filter_map(|value| value.text.parse::<u32>().ok());
-        format_array(BTreeSet::from_iter(oids))
+        BTreeSet::from_iter(oids)
     }
 
     /// Returns the name of a function of `pg_catalog`.

@@ -10,7 +10,7 @@ use anyhow::Result;
 use regex::{Captures, Regex};
 
 use super::{
-    catalog::{Dependency, format_oids},
+    catalog::{Dependency, FIRST_USER_OID, format_oids},
     connection::Connection,
     keys::{Key, format_row_filter},
     layout::Layout,
@@ -20,8 +20,12 @@ use super::{
 /// A string literal, or a name with its qualifiers.
 const TOKEN_PATTERN: &str = r#"'[^']*'|(?:(?:"[^"]*")+|[\w$]+)(?:\.(?:(?:"[^"]*")+|[\w$]+))*"#;
 
+/// The fields of a node that have the OIDs of its operators.
+const OPERATOR_FIELDS: [&str; 3] = ["opno", "opnos", "eqop"];
+
 /// Returns, for the relation and the control relation, a subquery that has the same rows
-/// of the loan `changed.id`. Returns `None` if no table can be restricted. Needs a transaction.
+/// of the loan `changed.id`. Returns `None` if no table can be restricted, or if the views' text
+/// can differ in meaning from the views. Needs a transaction.
 pub async fn inline_views(
     connection: &Connection,
     layout: &Layout,
@@ -31,7 +35,10 @@ pub async fn inline_views(
         (tables.iter())
             .filter_map(|(table, keys)| Some((table.oid, format_row_filter(keys, "changed.id")?))),
     );
-    if filters.is_empty() {
+    // The text of a simple `CASE`, `IS DISTINCT FROM`, `NULLIF` or `USING` has no schema for its operator,
+    // so it would resolve to one of pg_catalog.
+    let operator_oids = layout.definitions.list_oids(&OPERATOR_FIELDS);
+    if filters.is_empty() || operator_oids.last() >= Some(&FIRST_USER_OID) {
         return Ok(None);
     }
     // With this search_path, the server writes each name with its schema.

@@ -30,16 +30,20 @@ impl ReadStrategy {
     ) -> Result<Self> {
         let statements = "SAVEPOINT strategy; SET LOCAL enable_seqscan = off";
         connection.run_statements(statements, READ_TIMEOUT).await?;
-        let estimate_cost =
-            async |query: String| anyhow::Ok(explain_query(connection, &query).await?.total_cost);
+        let estimate_cost = async |query: String| {
+            let plan = explain_query(connection, &query).await?;
+            anyhow::Ok(plan.map(|plan| plan.total_cost))
+        };
+        // Without an estimate for `EachLoan`, no other strategy is known to be cheaper.
         let mut costs = vec![
             (
-                estimate_cost(format_query_for_each_loan(layout, UNKNOWN_LOAN_IDS, None)).await?
-                    / MIN_COST_RATIO,
+                (estimate_cost(format_query_for_each_loan(layout, UNKNOWN_LOAN_IDS, None)).await?)
+                    .map_or(0.0, |cost| cost / MIN_COST_RATIO),
                 Self::EachLoan,
             ),
             (
-                estimate_cost(format_query_for_all_loans(layout, UNKNOWN_LOAN_IDS)).await?,
+                (estimate_cost(format_query_for_all_loans(layout, UNKNOWN_LOAN_IDS)).await?)
+                    .unwrap_or(f64::INFINITY),
                 Self::AllLoans,
             ),
         ];

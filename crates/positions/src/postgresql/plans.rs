@@ -1,6 +1,6 @@
 //! The planner's estimates. They select among queries with equal results, and prove nothing about a relation.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Deserialize;
 
 use super::{
@@ -45,12 +45,11 @@ impl Plan {
     }
 }
 
-pub async fn explain_query(connection: &Connection, query: &str) -> Result<Plan> {
+/// Returns `None` if the plan is nested too deeply for the JSON parser.
+pub async fn explain_query(connection: &Connection, query: &str) -> Result<Option<Plan>> {
     let row = (connection.query_row(&format!("EXPLAIN (FORMAT JSON) {query}"))).await?;
-    let [explanation]: [Explanation; 1] = serde_json::from_str(row.get(0).unwrap_or_default())
-        .ok()
-        .context("the output of EXPLAIN is invalid or nested too deeply")?;
-    Ok(explanation.plan)
+    let explanations = serde_json::from_str::<[Explanation; 1]>(row.get(0).unwrap_or_default());
+    Ok(explanations.ok().map(|[explanation]| explanation.plan))
 }
 
 /// Makes the transaction run `query`, which reads `dependencies`, without indexes, since a damaged one returns
@@ -71,7 +70,7 @@ pub async fn configure_scans(
     let plan = explain_query(connection, query).await?;
     let objects = Vec::from_iter(dependencies.iter().filter(|object| !object.is_copied));
     // A plan does not show the queries in a function.
-    if plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs()
+    if plan.is_some_and(|plan| plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs())
         || (objects.iter())
             .any(|object| object.has_query || object.kind == ObjectKind::OpaqueFunction)
     {

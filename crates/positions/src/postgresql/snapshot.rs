@@ -171,7 +171,10 @@ async fn read_snapshot(
                     notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and both sides of each join, and run the SQL of `bulwark book print-sql` again".into());
                 }
                 let query = format!("SELECT {}.has_loan_id_indexes()", config.change_log_schema);
-                let checks_indexes = connection.query_row(&query).await?.get(0) == Some("t");
+                let former_tables = change_log.list_former_tables(&connection).await?;
+                let checks_indexes = former_tables.is_empty()
+                    && connection.query_row(&query).await?.get(0) == Some("t");
+                notes.extend(former_tables.iter().map(|table| format!("{table} has a trigger of the change log that the relation does not need, so only a snapshot corrects what a damaged index hides; drop that trigger")));
                 installation = Some((
                     fingerprint_query,
                     fingerprint,

@@ -85,3 +85,42 @@ fn read_does_not_group_a_table_for_each_loan() {
         );
     }
 }
+
+#[test]
+fn read_keeps_the_operators_of_an_extension() {
+    let server = start_server("loans");
+    server.run_sql("CREATE EXTENSION citext; ALTER TABLE loans ADD status citext DEFAULT 'active'");
+    for condition in [
+        "CASE status WHEN 'active' THEN true END",
+        "status IS NOT DISTINCT FROM 'active'",
+        "NULLIF(status, 'active') IS NULL",
+    ] {
+        server.run_sql(&define_views(&format!(
+            "(SELECT 'L' || id AS id, borrower, total AS balance, payment FROM loans
+              JOIN (SELECT loan, sum(amount) AS total FROM entries GROUP BY loan) s ON loan = id WHERE {condition}) l"
+        )));
+        server.run_sql("UPDATE loans SET status = 'active' WHERE id = 1");
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        server.run_sql("UPDATE loans SET status = 'Active' WHERE id = 1");
+        source.assert_balance(DEBTOR, DEBT);
+    }
+}
+
+#[test]
+fn relation_with_a_deeply_nested_plan_is_usable() {
+    let server = Server::start();
+    let joins = String::from_iter((0..70).map(|index| {
+        format!(
+            " LEFT JOIN attributes a{index} ON a{index}.loan = id AND a{index}.number = {index}"
+        )
+    }));
+    server.run_sql(&format!(
+        "CREATE TABLE attributes (loan bigint, number int); CREATE INDEX ON attributes (loan); {} {}",
+        define_view(&format!("loans{joins}")),
+        derive_control("loans")
+    ));
+    server.check_database(SNAPSHOTS).unwrap();
+    server.install_change_log(FOLLOW).unwrap();
+    server.check_database(FOLLOW).unwrap();
+}

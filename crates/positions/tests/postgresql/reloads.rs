@@ -231,3 +231,29 @@ fn totals_can_be_compared_at_snapshots_only() {
         .restart(&server.get_connection(), &settings)
         .assert_refused("differs from control_relation");
 }
+
+#[test]
+fn write_to_a_former_table_needs_no_snapshot() {
+    let server = start_logging_server();
+    let swap_tables = format!(
+        "ALTER TABLE loans RENAME TO former; CREATE TABLE loans (LIKE former INCLUDING ALL);
+         INSERT INTO loans TABLE former; {} CALL bulwark.install_triggers()",
+        define_views("loans")
+    );
+    let remove_child = "CREATE TABLE former () INHERITS (loans); CALL bulwark.install_triggers(); ALTER TABLE former NO INHERIT loans";
+    for statements in [&swap_tables, remove_child] {
+        server.reset_book();
+        server.install_change_log(FOLLOW).unwrap();
+        server.run_sql(statements);
+        let source = server.open_source(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        let snapshot_count = count_snapshots(&server);
+        server.run_sql(&NEW_LOAN.replace("loans", "former"));
+        source.assert_balance(APPLICANT, 0);
+        assert_eq!(count_snapshots(&server), snapshot_count);
+        assert_contains(
+            &server.check_database(FOLLOW).unwrap(),
+            "former has a trigger of the change log",
+        );
+    }
+}

@@ -109,3 +109,16 @@ fn upgrade_check_names_a_wrong_unit_beside_the_former_change_log() {
     server.run_sql("REVOKE ALL ON loans, cards FROM bulwark");
     assert_contains(&check_upgrade().unwrap(), "cannot check the unit");
 }
+
+#[test]
+#[should_panic(expected = "SOURCE11: a branch with a wrong unit is accepted")]
+fn wrong_unit_in_one_of_two_branches_of_one_table_is_refused() {
+    let server = start_united_server(100);
+    server.run_sql(&define_views(
+        "(SELECT * FROM loans WHERE id > 10 UNION ALL SELECT id, borrower, balance / 100, payment / 100 FROM loans WHERE id <= 10) l",
+    ));
+    server.install_change_log(MEANS).unwrap();
+    let error = (server.check_database(MEANS))
+        .expect_err("SOURCE11: a branch with a wrong unit is accepted");
+    assert_contains(&error, "may have another unit");
+}
