@@ -2,7 +2,7 @@
 //!
 //! Ledger time follows a forward step of the clocks at once, since a success must not be late. An expiry must not be early.
 //!
-//! Invariant: an interval counts toward an expiry only if a replica's monotonic clock has measured it.
+//! Invariant: an interval counts toward an expiry only if a monotonic clock has measured it.
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,29 @@ impl ExpiryClock {
         }
     }
 
+    /// Returns this clock at `time`, but at most `max_advance_ms` later, since a silent shard may be stopped.
+    pub fn extrapolate_to(&self, time: Timestamp, max_advance_ms: u64) -> Self {
+        Self {
+            time: time.min(self.time.add_ms(max_advance_ms)),
+            ..self.clone()
+        }
+    }
+
+    /// Closes the parts of the gaps that `previous`, an earlier clock of this shard, has counted as elapsed, so that no
+    /// expiry is undone. The caller's monotonic clock has advanced `previous` to `extrapolated_time`.
+    pub fn merge_previous(&mut self, previous: &Self, extrapolated_time: Timestamp) {
+        // The time measured after a gap can overlap the extrapolation, and must not count twice.
+        let overlap_ms = (self.get_time_since(extrapolated_time)).get_ms_since(extrapolated_time);
+        let counted_until = (previous.time).max(extrapolated_time.subtract_ms(overlap_ms));
+        let uncounted = [&previous.gaps[..], &[(counted_until, self.time)]].concat();
+        self.gaps = (self.gaps.iter())
+            .flat_map(|gap| {
+                (uncounted.iter()).map(|other| (gap.0.max(other.0), gap.1.min(other.1)))
+            })
+            .filter(|(start, end)| start < end)
+            .collect();
+    }
+
     /// Returns the present for something that began at ledger time `start` of this shard: `time` less the later gaps.
     pub fn get_time_since(&self, start: Timestamp) -> Timestamp {
         let lengths = (self.gaps.iter()).map(|gap| gap.1.get_ms_since(gap.0.max(start)));
@@ -118,6 +141,35 @@ mod tests {
         assert_eq!(clock.gaps, [(Timestamp(1000), Timestamp(2000))]);
         add_interval(&mut clock, 900, 5300);
         assert_eq!(clock, ExpiryClock::new(Timestamp(5300)));
+    }
+
+    #[test]
+    fn a_restored_clock_undoes_no_counted_time() {
+        let mut restored = ExpiryClock::new(Timestamp(1000));
+        let mut previous = restored.clone();
+        add_interval(&mut previous, 2000, 50_000);
+        add_interval(&mut restored, 90_000, 90_100);
+        let mut merged = restored.clone();
+        merged.merge_previous(&previous, Timestamp(54_000));
+        assert_eq!(merged.get_time_since(Timestamp(0)), Timestamp(53_000));
+        add_interval(&mut restored, 90_000, 92_100);
+        restored.merge_previous(&merged, Timestamp(92_100));
+        assert_eq!(restored.get_time_since(Timestamp(0)), Timestamp(55_000));
+    }
+
+    #[test]
+    fn an_extrapolation_across_a_step_counts_once() {
+        let mut clock = ExpiryClock::new(Timestamp(1000));
+        add_interval(&mut clock, 90_100, 92_000);
+        clock.merge_previous(&ExpiryClock::new(Timestamp(4000)), Timestamp(6000));
+        assert_eq!(clock.get_time_since(Timestamp(0)), Timestamp(6000));
+    }
+
+    #[test]
+    fn an_extrapolation_ends_while_the_shard_is_silent() {
+        let clock = ExpiryClock::new(Timestamp(1000));
+        let times = [3000, 60_000].map(|time| clock.extrapolate_to(Timestamp(time), 4000).time.0);
+        assert_eq!(times, [3000, 5000]);
     }
 
     #[test]
