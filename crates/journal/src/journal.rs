@@ -290,7 +290,7 @@ impl Journal {
         };
         let has_changed = take(&mut self.has_state_changed) | take(&mut self.has_cursor_changed);
         if has_changed || self.storage.log.starts_segment(&frame) {
-            frame.records.push(Record::State(self.state.clone()));
+            frame.records.push(Record::State(self.build_stored_state()));
         }
         self.storage.log.append_frame(&frame)?;
         self.synced_sequence = self.sequence;
@@ -321,12 +321,21 @@ impl Journal {
         Ok(decisions)
     }
 
+    /// Omits each sibling that has had neither a row nor a floor, since a start expects a row of every stored one.
+    fn build_stored_state(&self) -> State {
+        let mut state = self.state.clone();
+        state.siblings.retain(|&index, sibling| {
+            !self.siblings.is_awaiting_first_row(index) || sibling.floor.query_count > 0.0
+        });
+        state
+    }
+
     fn build_snapshot(&self, position: Position) -> Snapshot {
         Snapshot {
             position,
             clock: self.clock,
             sequence: self.sequence,
-            state: self.state.clone(),
+            state: self.build_stored_state(),
         }
     }
 

@@ -86,7 +86,7 @@ struct Link {
     /// Whether its last message said so.
     is_catching_up: bool,
     has_exchanged: bool,
-    /// Whether the sibling ran before this start, or has had a row since.
+    /// Whether this agent has ever read a row of the sibling. It attaches to no other, so no other can fence it.
     is_row_expected: bool,
 }
 
@@ -99,6 +99,8 @@ struct ShardState {
     granted_keys: KeyFilter,
     /// The write in progress, and the modes that it grants.
     pending_write: Option<(SiblingWrite, Modes)>,
+    /// The highest sequence number that this agent's row can have, even after a write without an answer.
+    max_row_sequence: u64,
 }
 
 pub struct Siblings {
@@ -180,14 +182,19 @@ impl Siblings {
         }
     }
 
-    /// Records that the sibling with `index` has run, so that a shard's restore explains the absence of its row.
+    /// Records that the sibling with `index` has had a row, so that a shard's restore explains the absence of its row.
     pub fn expect_row(&mut self, index: u8) {
         if let Some(link) = self.links.get_mut(&index) {
             link.is_row_expected = true;
         }
     }
 
-    /// Returns whether no shard has the row of a sibling that has run. That row can have fenced every key.
+    /// Returns whether `index` is that of a sibling of which this agent has never read a row.
+    pub fn is_awaiting_first_row(&self, index: u8) -> bool {
+        (self.links.get(&index)).is_some_and(|link| !link.is_row_expected)
+    }
+
+    /// Returns whether no shard has the row of a sibling that has had one. That row can have fenced every key.
     fn has_lost_row(&self, index: u8) -> bool {
         (self.links.get(&index)).is_some_and(|link| link.is_row_expected)
             && self.has_read_all_shards()
@@ -422,9 +429,14 @@ impl Siblings {
         } else {
             floor.query_count + ticket.payment.cost.count_units()
         };
-        if !limits.get_capacity().can_hold(query_count.max(min_count))
-            && !ticket.payment.may_exceed_capacity
-        {
+        // It may also have brought the same attempt under another recovery ID.
+        let may_exceed_capacity = ticket.payment.may_exceed_capacity
+            && (bucket.charges.iter())
+                .find(|charge| {
+                    (charge.origin, charge.sequence) == (self.agent_index, ticket.payment.sequence)
+                })
+                .is_none_or(|charge| bucket.has_earlier_attempt(charge));
+        if !limits.get_capacity().can_hold(query_count.max(min_count)) && !may_exceed_capacity {
             return Release::Exhausted;
         }
         let links =
@@ -562,6 +574,9 @@ impl Siblings {
             || current.is_none_or(|row| {
                 row.modes != modes || (records_sequence && row.sequence != sequence)
             });
+        if is_needed {
+            state.max_row_sequence = state.max_row_sequence.max(sequence);
+        }
         state.pending_write = is_needed.then(|| (write.clone(), granted_modes));
         is_needed.then_some(write)
     }
@@ -579,13 +594,17 @@ impl Siblings {
             return false;
         }
         (register.rows.keys()).for_each(|&index| self.expect_row(index));
+        // An heir has imported the rows that this agent has written to the retired shards since its start.
+        let known_sequence = (register.retired_shards.iter())
+            .filter_map(|retired| Some(self.shards.get(retired)?.as_ref()?.max_row_sequence))
+            .fold(self.restored_sequence, u64::max);
         (register.retired_shards.iter()).for_each(|&retired| self.retire_shard(retired));
         let (previous, row) = (
             self.shards.remove(&shard).flatten(),
             register.rows.get(&self.agent_index),
         );
-        let is_outdated =
-            previous.is_none() && row.is_some_and(|row| row.sequence > self.restored_sequence);
+        let max_row_sequence = row.map_or(0, |row| row.sequence);
+        let is_outdated = previous.is_none() && max_row_sequence > known_sequence;
         let mut granted_modes = [Attached; MAX_AGENT_COUNT as usize];
         let mut granted_keys = KeyFilter::default();
         if let Some(mut previous) = previous {
@@ -615,6 +634,7 @@ impl Siblings {
                 granted_modes,
                 granted_keys,
                 pending_write: None,
+                max_row_sequence,
             }),
         );
         is_outdated

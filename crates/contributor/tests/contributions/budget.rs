@@ -70,10 +70,37 @@ async fn same_row_costs_another_unit_after_each_recovery() {
         agent.recovery_id += 1;
         assert_eq!(agent.collect_rows(&[check]).await, [expected]);
     }
-    assert_eq!(
-        agent.collect_rows(&[check.with_attempt(1)]).await,
-        [EXHAUSTED]
-    );
+    // Each of the three charges permits one second attempt.
+    for expected in [Contributed, Contributed, Contributed, EXHAUSTED] {
+        agent.recovery_id += 1;
+        assert_eq!(
+            agent.collect_rows(&[check.with_attempt(1)]).await,
+            [expected]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_that_a_recovery_keeps_exceeds_the_limit_once_for_each_attempt() {
+    let mut agent = TestAgent::start();
+    let [.., last] = agent.exhaust_budget(1, 1).await;
+    let first_id = agent.recovery_id;
+    for (recovery_count, attempt, expected) in [
+        (1, 0, EXHAUSTED),
+        (1, 1, Contributed),
+        (0, 1, EXHAUSTED),
+        (2, 1, EXHAUSTED),
+        (2, 2, Contributed),
+        (1, 2, EXHAUSTED),
+    ] {
+        agent.recovery_id = first_id + recovery_count;
+        let answers = agent.collect_rows(&[last.with_attempt(attempt)]).await;
+        assert_eq!(
+            answers,
+            [expected],
+            "attempt {attempt} after {recovery_count} recoveries"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

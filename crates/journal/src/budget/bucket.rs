@@ -4,7 +4,10 @@
 //! made. Merging is idempotent and never drops a charge that the result does not count, so siblings can
 //! exchange buckets any number of times.
 
-use std::{cmp::max_by_key, collections::BTreeMap};
+use std::{
+    cmp::max_by_key,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds, RequestTag};
 use bulwark_types::{ids::JobId, time::Timestamp};
@@ -349,14 +352,25 @@ impl Bucket {
 
     /// Returns whether the job of `charge` has paid for an earlier attempt. An acknowledged job must get its
     /// verdict, so `charge` may then exceed the capacity, and the excess delays later units.
+    ///
+    /// A recovery can keep the job, so the earlier charge can have another `recovery_id`. Each earlier charge
+    /// permits an attempt under only one `recovery_id`, so that recoveries do not raise the burst.
     pub fn has_earlier_attempt(&self, charge: &Charge) -> bool {
-        self.charges.iter().any(|other| {
-            other.attempt < charge.attempt
-                && other.job_id == charge.job_id
-                && (other.recovery_id).is_none_or(|id| Some(id) == charge.recovery_id)
-                && other.state != ChargeState::Refunded
-                && (other.list_spans())
-                    .any(|span| (span.since..=span.last_deadline).contains(&charge.unit_deadline))
+        let collect_recovery_ids = |attempt| {
+            let charges = self.charges.iter().filter(|other| {
+                (other.job_id, other.attempt) == (charge.job_id, attempt)
+                    && other.state != ChargeState::Refunded
+                    && (attempt == charge.attempt
+                        || other.list_spans().any(|span| {
+                            (span.since..=span.last_deadline).contains(&charge.unit_deadline)
+                        }))
+            });
+            BTreeSet::from_iter(charges.map(|other| other.recovery_id))
+        };
+        (0..charge.attempt).any(|attempt| {
+            let mut other_ids = collect_recovery_ids(charge.attempt);
+            other_ids.retain(|&id| id.is_some() && id != charge.recovery_id);
+            other_ids.len() < collect_recovery_ids(attempt).len()
         })
     }
 

@@ -288,6 +288,8 @@ impl<S: Table> Journal<S> {
     /// Records the `register` that `shard` had after the last planned write.
     pub fn record_register(&mut self, shard: ShardId, register: SiblingRegister) {
         self.share_budgets(register.rows.keys().last().map_or(0, |index| index + 1));
+        self.has_state_changed |=
+            (register.rows.keys()).any(|&index| self.siblings.is_awaiting_first_row(index));
         if self.siblings.record_register(shard, register) {
             tracing::error!(%shard, "the journal is older than the shard's register shows, so it lacks audit lines and any charges that no sibling has");
             self.staged_requests.push(Record::Rollback);

@@ -180,6 +180,7 @@ impl Journal {
             self.clock.time,
             self.limits,
         );
+        self.has_state_changed |= !self.state.siblings.contains_key(&sibling_index);
         let sibling = self.state.siblings.entry(sibling_index).or_default();
         if sibling.floor.query_count != message.floor.query_count {
             (sibling.floor, self.has_state_changed) = (message.floor, true);

@@ -648,3 +648,71 @@ fn loss_of_every_share_is_an_outage() {
         assert!(agent.get_journal().describe_fault().is_some());
     }
 }
+
+#[test]
+fn added_agent_that_waits_for_a_stopped_sibling_fences_no_restarted_agent() {
+    for is_crash in [false, true] {
+        let mut bank = TestBank::start(2, 1, 3);
+        bank.agents[1].journal = None;
+        bank.add_agent();
+        bank.restart_agent(2);
+        bank.settle();
+        let query_count = bank.exhaust_budget(0, 1);
+        assert!(query_count > 0);
+        if !is_crash {
+            bank.agents[0].stop();
+        }
+        bank.restart_agent(0);
+        bank.settle();
+        assert_eq!(
+            [1, 2].map(|borrower| bank.exhaust_budget(0, borrower)),
+            [0, query_count]
+        );
+    }
+}
+
+#[test]
+fn heir_shows_a_rollback_only_with_a_sequence_that_this_run_has_not_written() {
+    for (added_sequence, expected_gap_count) in [(0, 0), (1, 1)] {
+        for is_write_answered in [false, true] {
+            let mut bank = TestBank::start(1, 1, 3);
+            assert_eq!(bank.exhaust_budget(0, 1), 3);
+            let (journal, register) = (bank.agents[0].get_journal(), &mut bank.registers[0]);
+            register.apply_write(0, journal.plan_register_write(ShardId(0), true).unwrap());
+            if is_write_answered {
+                journal.record_register(ShardId(0), register.clone());
+            }
+            assert_eq!(journal.plan_register_write(ShardId(0), false), None);
+            let mut heir = SiblingRegister::default();
+            heir.absorb_register(register, ShardId(0));
+            heir.rows.get_mut(&0).unwrap().sequence += added_sequence;
+            journal.add_shards([ShardId(1)]);
+            journal.record_register(ShardId(1), heir);
+            journal.sync_rows().unwrap();
+            assert_eq!(bank.agents[0].export_lines().1.len(), expected_gap_count);
+        }
+    }
+}
+
+#[test]
+fn race_with_two_recovery_ids_grants_a_later_attempt_at_most_once() {
+    let mut bank = TestBank::start(2, 1, 1);
+    assert!(bank.request_contribution(0, build_query(1, 1)));
+    bank.settle();
+    let tickets = [0, 1].map(|index| {
+        let mut query = build_query(1, 1);
+        (query.request.attempt, query.request.recovery_id) = (1, 1 + index as u64);
+        (
+            index,
+            bank.agents[index].charge_query(query).unwrap().unwrap(),
+        )
+    });
+    bank.settle();
+    let releases = tickets.map(|(index, ticket)| {
+        bank.agents[index]
+            .get_journal()
+            .decide_release(ticket)
+            .unwrap()
+    });
+    assert_ne!(releases, [Release::Granted; 2]);
+}
