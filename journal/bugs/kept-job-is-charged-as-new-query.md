@@ -1,0 +1,13 @@
+# A live job that a recovery keeps expires if it had its budget's last unit
+
+**Found by** an independent model tester.
+
+**Symptom.** A borrower's third check was leased when its shard was recovered from intact logs. The other bank answered its next attempt with `budget_exhausted`, and the job expired.
+
+**Cause.** An attempt could exceed the limit only after an earlier one with the same recovery ID.
+
+**Fix.** The earlier attempt can have any recovery ID. The leader states that ID, so this alone would allow an unbounded burst. Each earlier charge therefore permits an attempt under only one ID, and siblings check that again after their exchange. Every attempt still costs a unit.
+
+**Test.** `job_that_a_recovery_keeps_exceeds_the_limit_once_for_each_attempt` and `race_with_two_recovery_ids_grants_a_later_attempt_at_most_once`, both seen to fail without the fix. The tester's script passes. The end of `same_row_costs_another_unit_after_each_recovery` asserted the refusal, and now asserts the bound.
+
+**What remains.** A job whose group released it unopened keeps its attempt number. After a recovery a contributor cannot tell that from the replay of a lost lease, so it needs a new unit within the limit. This follows from the code, and was not run.
