@@ -8,7 +8,7 @@
 It dismisses other banks, which can lie, but not the workers, which are trusted, and one of which has reported the result and seen that committed. And it does not cover a sibling that asks after the first agent has reported, which was served too.
 
 **Fix of both.** A response to a worker names a committed entry, and the worker names its newest one whenever it connects to a replica. A leader checks those before it answers an agent, and logs a loss for every bank.
-While any report stands, no agent of a bank gets an answer if that bank had a job that the rollback left live. Nothing waits for a worker: it reconnects within about 200 ms, and a restarted shard takes longer to elect.
+While any report stands, no agent of a bank that it covers [gets an answer](sibling-repeats-lost-job-despite-report.md). Nothing waits for a worker: it reconnects within about 200 ms, and a restarted shard takes longer to elect.
 
 **What stays, and why.** Add to both histories that the workers have restarted, or are down. P1 covers a restart of everything, and the loss of a group, so the plain restart must still give the expiry, and the two are equal again.
 Storing the entry at the workers would add an fsync to every result, and only move the bound: their disks can be among the lost. In general, whoever has stored the result can be absent, and P2 and P4 forbid waiting for it.

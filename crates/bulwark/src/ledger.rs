@@ -1,7 +1,6 @@
 //! `bulwark ledger`: an operator's commands on one replica or archive. `docs/operators/recovery.md` shows their output.
 
 use std::{
-    collections::BTreeSet,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
@@ -12,7 +11,7 @@ use bulwark_transport::certificates::decode_private_keys;
 use bulwark_types::{
     config::{NodeConfig, TLS_KEY_FILE},
     ids::{NodeId, ReplicaId, ShardId},
-    record::{ShardCopy, SignedRecord},
+    record::{ConsentDetails, ShardCopy, SignedRecord},
     time::Timestamp,
     topology::Topology,
 };
@@ -62,6 +61,12 @@ pub enum LedgerCommand {
         /// Confirms that everything after the backup is lost.
         #[arg(long)]
         accept_data_loss: bool,
+        /// States that this replica's disk has not returned to earlier contents, such as a VM snapshot.
+        ///
+        /// If all three founders state it, and their logs are undamaged, the live jobs are kept. If
+        /// it is false, a job can get a second result.
+        #[arg(long)]
+        not_rolled_back: bool,
         /// Confirms the loss of all jobs of this removed shard, whose import the backup lacks. It can be repeated.
         #[arg(long = "abandon-shard", value_name = "SHARD")]
         abandoned_shards: Vec<u16>,
@@ -206,12 +211,7 @@ impl Replica {
         Ok(())
     }
 
-    fn write_consent(
-        &self,
-        backup: &Path,
-        output: &Path,
-        abandoned_shards: BTreeSet<ShardId>,
-    ) -> Result<()> {
+    fn write_consent(&self, backup: &Path, output: &Path, details: ConsentDetails) -> Result<()> {
         let (epochs, directory) = (self.get_epochs(), self.find_data_directory()?);
         let _lock = bulwark_ledger::lock_stopped_replica(&self.config.identity_directory)?;
         let key_file = self.config.identity_directory.join(TLS_KEY_FILE);
@@ -228,7 +228,7 @@ impl Replica {
             directory,
             self.id.replica,
             backup,
-            abandoned_shards,
+            details,
             &tls_keys,
         )
         .with_context(|| format!("cannot consent for {}", directory.display()))?;
@@ -287,6 +287,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
             backup,
             output,
             accept_data_loss,
+            not_rolled_back,
             abandoned_shards,
         } => {
             let replica = Replica::load(load_config(&node)?)?;
@@ -294,11 +295,11 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
                 accept_data_loss,
                 "{RECOVERY_RISK}\nTo proceed, add --accept-data-loss."
             );
-            replica.write_consent(
-                &backup,
-                &output,
-                abandoned_shards.into_iter().map(ShardId).collect(),
-            )
+            let details = ConsentDetails {
+                has_intact_log: not_rolled_back,
+                abandoned_shards: abandoned_shards.into_iter().map(ShardId).collect(),
+            };
+            replica.write_consent(&backup, &output, details)
         }
         LedgerCommand::Restore { node, backup, .. } => {
             Replica::load(load_config(&node)?)?.restore_backup(&backup)

@@ -2,7 +2,7 @@
 //! the procedure and states what a restore loses.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::{self, File},
     io,
     ops::Deref,
@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use bulwark_consensus::{FileDisk, STORAGE_DIRECTORY, has_storage, is_intact};
 use bulwark_types::{
     ids::{Digest, ShardId},
-    record::{Consent, ShardCopy},
+    record::{Consent, ConsentDetails, ShardCopy},
     time::Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -263,17 +263,17 @@ pub fn consent_to_recovery(
     data_directory: &Path,
     replica: u8,
     backup_directory: &Path,
-    abandoned_shards: BTreeSet<ShardId>,
+    details: ConsentDetails,
     tls_keys: &[impl AsRef<[u8]>],
 ) -> Result<Consent> {
     let _lock = lock_stopped_replica(data_directory)?;
     let (_, copy) = stage_backup(epochs, data_directory, backup_directory)?;
     block_on(epochs.check_imports(
         &FileDisk::open_unlocked(backup_directory)?,
-        &abandoned_shards,
+        &details.abandoned_shards,
     ))?;
     let disk = FileDisk::open(data_directory)?;
-    let consent = block_on(epochs.leave_epoch(&disk, replica, &copy, abandoned_shards, tls_keys));
+    let consent = block_on(epochs.leave_epoch(&disk, replica, &copy, details, tls_keys));
     restore_ownership(data_directory, STORAGE_DIRECTORY)?;
     let consent = consent?;
     write_consent_marker(data_directory, consent.epoch)?;

@@ -297,7 +297,7 @@ impl ShardEpochs<'_> {
             .map_or(Ok(()), |origin| Err(EpochError::MissingImport(origin)))
     }
 
-    /// Fails if the log on `disk` has entries after `copy`. Returns [`ConsentDetails::has_intact_log`].
+    /// Fails if the log on `disk` has entries after `copy`. Returns whether it is undamaged, which a rolled-back log is too.
     async fn compare_own_log(self, disk: &dyn Disk, copy: &ShardCopy) -> Result<bool, EpochError> {
         let log = ignore_damage(read_log(disk).await)?.filter(|log| log.is_intact);
         let (epoch, Some(last)) = (self.get_epoch(), log.and_then(|log| log.last_position)) else {
@@ -324,12 +324,13 @@ impl ShardEpochs<'_> {
 
     /// Makes `replica` leave the present epoch, and returns its consent to start the next from `copy`.
     /// The copy must reach the replica's own log, so three undamaged founders lose no committed entry.
+    /// `details` are the operator's statements. A damaged log overrides `has_intact_log`.
     pub async fn leave_epoch(
         self,
         disk: &dyn Disk,
         replica: u8,
         copy: &ShardCopy,
-        abandoned_shards: BTreeSet<ShardId>,
+        mut details: ConsentDetails,
         tls_keys: &[impl AsRef<[u8]>],
     ) -> Result<Consent, EpochError> {
         let epoch = self.get_epoch();
@@ -341,10 +342,7 @@ impl ShardEpochs<'_> {
             return Err(RecoveryError::UnknownEpoch(own_epoch).into());
         }
         self.record.check_copy(self.shard, copy)?;
-        let details = ConsentDetails {
-            has_intact_log: self.compare_own_log(disk, copy).await? && stored.is_some(),
-            abandoned_shards,
-        };
+        details.has_intact_log &= self.compare_own_log(disk, copy).await? && stored.is_some();
         // A replica has two keys during a rotation.
         let consent = (tls_keys.iter())
             .filter_map(|key| {

@@ -750,6 +750,16 @@ fn a_step_of_the_clocks_ends_no_retention() {
     );
     assert_eq!(log.state.get_expiry_time(), start.add_ms(5000));
     assert_eq!(log.state.get_prune_limit(1000), step_end.add_ms(4000));
+    // Another shard's entries have the times of clocks that have not stepped.
+    let (own_base, imported_base) = (0, 1 << 48);
+    assert_eq!(
+        log.state.get_retention_times(own_base, 1000),
+        (step_end.add_ms(4000), step_end.add_ms(5000))
+    );
+    assert_eq!(
+        log.state.get_retention_times(imported_base, 1000),
+        (start.add_ms(4000), start.add_ms(5000))
+    );
 }
 
 #[test]

@@ -19,7 +19,10 @@ use crate::support::{
     desk::{Desk, assert_approved, build_request},
     parse_node,
     paused_workers::{is_worker, list_nodes, restart_processes, submit_to_paused_workers},
-    recovery::{back_up_replica, erase_shard, recover_shard, restore_shard},
+    recovery::{
+        back_up_replica, collect_consents, declare_consents, erase_shard, recover_shard,
+        restore_founders, restore_shard,
+    },
     run_successfully, wait_until,
     webhook::Webhook,
 };
@@ -492,7 +495,7 @@ async fn disks_of_a_former_epoch_rejoin_after_a_founder_was_replaced() {
 }
 
 /// Backs up the longest log of the stopped replicas 0 to 2, recovers from it, and starts those three.
-async fn recover_from_longest_log(cluster: &LocalCluster) {
+async fn recover_from_longest_log(cluster: &LocalCluster, consent_options: &str) {
     let (directory, mut positions) = (cluster.get_directory(), BTreeMap::new());
     for index in 0..3 {
         let command = format!("ledger inspect --config ledger-0-{index}/node.toml");
@@ -501,7 +504,9 @@ async fn recover_from_longest_log(cluster: &LocalCluster) {
         positions.insert(Vec::from_iter(words.flat_map(str::parse::<u64>)), index);
     }
     back_up_replica(cluster, 0, positions.pop_last().unwrap().1, "backup").await;
-    restore_shard(directory, 0, "backup", [0, 1, 2]).await;
+    let files = collect_consents(directory, 0, "backup", [0, 1, 2], consent_options).await;
+    declare_consents(directory, 0, &files, [0, 1, 2]).await;
+    restore_founders(directory, 0, "backup", [0, 1, 2]).await;
     for &replica in &list_replicas()[..3] {
         cluster.spawn_process(replica).unwrap();
     }
@@ -517,7 +522,7 @@ async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
         cluster.kill_process(replica).unwrap();
     }
     resume_processes(&cluster);
-    recover_from_longest_log(&cluster).await;
+    recover_from_longest_log(&cluster, " --not-rolled-back").await;
     for job in &jobs {
         let job = desk.wait_until_terminal(job.job_id).await;
         assert_approved(&job, &desk.fetch_jwks().await);
@@ -528,7 +533,7 @@ async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
     assert_eq!(account["charged_count"], jobs.len());
 }
 
-/// The founders' disks return to a time at which a decided job was live, and look intact.
+/// The founders' disks return to a time at which a decided job was live, and they wrongly state otherwise.
 #[tokio::test]
 async fn a_rolled_back_founder_gives_no_kept_job_a_second_result() {
     let workspace = Workspace::acquire().await;
@@ -550,7 +555,7 @@ async fn a_rolled_back_founder_gives_no_kept_job_a_second_result() {
     for &replica in &replicas[..3] {
         fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
     }
-    recover_from_longest_log(&cluster).await;
+    recover_from_longest_log(&cluster, " --not-rolled-back").await;
     let job = desk.run_check("new", &build_request("new")).await;
     let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
     wait_until("the new job has its callback", has_callback).await;
@@ -638,9 +643,17 @@ async fn a_backup_with_entries_that_a_rollback_has_lost_is_abandoned() {
     }
 }
 
+/// What happens between a rollback and the start of the sibling.
+#[derive(Clone, Copy, PartialEq)]
+enum RollbackStep {
+    RestartWorkers,
+    RecoverShard,
+    WaitForWorkerReport,
+}
+
 /// The first agent answers with a job's success while its sibling is down. All disks then return to a time at which
 /// the job was live, and only the sibling starts. Returns its answer to a read after the deadline.
-async fn read_at_sibling_after_rollback(restarts_workers: bool) -> (u16, Value) {
+async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) {
     const TIMEOUT_MS: u64 = 12_000;
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
@@ -669,13 +682,29 @@ async fn read_at_sibling_after_rollback(restarts_workers: bool) -> (u16, Value) 
     cluster.kill_process(agent).unwrap();
     erase_shard(&cluster, 0);
     let workers = list_nodes(&cluster, is_worker);
-    if restarts_workers {
+    if steps.contains(&RollbackStep::RestartWorkers) {
         restart_processes(&cluster, &workers);
     }
     deadline.await;
     for replica in replicas {
         fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
+    }
+    let mut stopped_replicas = &replicas[..];
+    if steps.contains(&RollbackStep::RecoverShard) {
+        recover_from_longest_log(&cluster, "").await;
+        stopped_replicas = &replicas[3..];
+    }
+    for &replica in stopped_replicas {
         cluster.spawn_process(replica).unwrap();
+    }
+    if steps.contains(&RollbackStep::WaitForWorkerReport) {
+        wait_until("the leader has a worker's report", async || {
+            replicas.iter().any(|&replica| {
+                let log = fs::read_to_string(cluster.get_process(replica).unwrap().log_file);
+                log.unwrap().contains("a worker has seen a committed entry")
+            })
+        })
+        .await;
     }
     for node in replicas.into_iter().chain(workers) {
         (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
@@ -687,7 +716,7 @@ async fn read_at_sibling_after_rollback(restarts_workers: bool) -> (u16, Value) 
         if let Ok(response) = read.send().await {
             answer = (response.status().as_u16(), response.json().await.unwrap());
         }
-        answer.0 == 200 || answer.1.to_string().contains("lacks an entry")
+        [200, 410].contains(&answer.0) || answer.1.to_string().contains("lacks an entry")
     })
     .await;
     answer
@@ -695,14 +724,28 @@ async fn read_at_sibling_after_rollback(restarts_workers: bool) -> (u16, Value) 
 
 #[tokio::test]
 async fn a_running_worker_keeps_a_rollbacks_expiry_from_a_sibling() {
-    let (status, document) = read_at_sibling_after_rollback(false).await;
+    let (status, document) = read_at_sibling_after_rollback(&[]).await;
     assert_eq!(status, 503, "{document}");
+}
+
+#[tokio::test]
+async fn a_leader_reports_a_workers_lost_entry_before_any_agent_asks() {
+    let (status, document) =
+        read_at_sibling_after_rollback(&[RollbackStep::WaitForWorkerReport]).await;
+    assert_eq!(status, 503, "{document}");
+}
+
+#[tokio::test]
+async fn a_default_recovery_from_rolled_back_disks_gives_no_second_result() {
+    let steps = [RollbackStep::RestartWorkers, RollbackStep::RecoverShard];
+    let (status, document) = read_at_sibling_after_rollback(&steps).await;
+    assert_eq!(status, 410, "{document}");
 }
 
 #[tokio::test]
 #[should_panic(expected = "LEDGER11: a job that has succeeded reads as expired")]
 async fn a_rollback_without_a_running_witness_gives_no_second_result() {
-    let (_, document) = read_at_sibling_after_rollback(true).await;
+    let (_, document) = read_at_sibling_after_rollback(&[RollbackStep::RestartWorkers]).await;
     assert_ne!(
         document["state"], "expired",
         "LEDGER11: a job that has succeeded reads as expired"

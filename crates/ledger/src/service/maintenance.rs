@@ -35,6 +35,7 @@ impl Ledger {
             never = self.follow_revisions() => match never {},
             never = self.monitor_health() => match never {},
             never = self.monitor_partial_cuts() => match never {},
+            never = self.monitor_worker_entries() => match never {},
             never = self.publish_status() => match never {},
         }
         let store_failure = self
@@ -121,7 +122,7 @@ impl Ledger {
         };
         let retention_ms = retention_seconds.saturating_mul(1000);
         let limit = self.shared.core.lock().state.get_prune_limit(retention_ms);
-        self.prune_banks(limit).await?;
+        self.prune_banks(retention_ms).await?;
         self.reclaim_entries(limit, Instant::now() + PRUNE_INTERVAL)
             .await
     }

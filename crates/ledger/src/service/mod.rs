@@ -139,7 +139,7 @@ pub struct Ledger {
     check_queue: sequencer::CheckQueue,
     forwarded_banks: parking_lot::Mutex<input_forwarding::ForwardedBanks>,
     relayed_calls: relay::RelayedCalls,
-    worker_entries: parking_lot::Mutex<worker_witnesses::WorkerEntries>,
+    worker_entries: watch::Sender<worker_witnesses::WorkerEntries>,
     callback_leases: callback_leases::CallbackLeases,
     callback_cursors: parking_lot::Mutex<BTreeMap<AgentId, CallbackCursor>>,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
@@ -275,7 +275,8 @@ impl Ledger {
                 },
             ) => {
                 if let NodeId::Worker(worker) = caller {
-                    self.worker_entries.lock().record_entry(worker, seen_entry);
+                    (self.worker_entries)
+                        .send_if_modified(|entries| entries.record_entry(worker, seen_entry));
                     self.observations.lock().record_poll(worker, wait_ms);
                 }
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);

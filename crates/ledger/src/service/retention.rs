@@ -15,16 +15,17 @@ use crate::{command::Command, store::EntryKey};
 pub(super) const BATCH_ENTRY_COUNT: usize = 512;
 
 impl Ledger {
-    /// Prunes the entries before `limit`. A member's are kept from its oldest undelivered callback on.
-    pub(super) async fn prune_banks(&self, limit: Timestamp) -> Result<(), RequestError> {
+    /// Prunes the entries that are older than `retention_ms`. A member's are kept from its oldest undelivered callback on.
+    pub(super) async fn prune_banks(&self, retention_ms: u64) -> Result<(), RequestError> {
         let banks = Vec::from_iter(self.shared.core.lock().state.list_bank_histories());
         let (mut first_bank_sequences, mut expirations) = (Vec::new(), Vec::new());
         for (bank, base) in banks {
-            let (mut sequences, awaited_sequence) = {
+            let (mut sequences, awaited_sequence, times) = {
                 let state = &self.shared.core.lock().state;
                 (
                     state.get_history_sequences(bank, base),
                     state.get_first_awaited_sequence(bank, base),
+                    state.get_retention_times(base, retention_ms),
                 )
             };
             // A removed bank's callbacks are discarded with the shard's own entries, and its imports go afterwards.
@@ -35,7 +36,7 @@ impl Ledger {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
             let (end_sequence, expired_sequences) = self
-                .find_first_retained(bank, sequences.clone(), limit)
+                .find_first_retained(bank, sequences.clone(), times)
                 .await?;
             if !expired_sequences.is_empty() {
                 expirations.push(Command::ExpireEntries {
@@ -52,6 +53,7 @@ impl Ledger {
         }
         // Its `limit` tells contributors that an absent job may have existed, so it comes first.
         if !first_bank_sequences.is_empty() || !expirations.is_empty() {
+            let limit = self.shared.core.lock().state.get_prune_limit(retention_ms);
             let command = Command::Prune {
                 first_sequence: 0,
                 first_bank_sequences,
@@ -66,19 +68,16 @@ impl Ledger {
     }
 
     /// Returns the first of the `sequences` of `bank` whose entry is from `limit` on, or whose deadline has
-    /// not passed. Until its deadline, a pruned job's contributions could be submitted and evaluated again.
+    /// not passed at `now`. Until its deadline, a pruned job's contributions could be submitted and evaluated again.
     /// Also returns the later ones that are past both, and still readable.
     async fn find_first_retained(
         &self,
         bank: BankId,
         sequences: Range<u64>,
-        limit: Timestamp,
+        (limit, now): (Timestamp, Timestamp),
     ) -> Result<(u64, Vec<u64>), RequestError> {
         let build_key = |sequence| EntryKey::Bank(bank, sequence);
-        let (now, earliest_admission) = {
-            let state = &self.shared.core.lock().state;
-            (state.time, state.time.subtract_ms(state.max_timeout_ms))
-        };
+        let earliest_admission = now.subtract_ms(self.shared.core.lock().state.max_timeout_ms);
         let end = self
             .find_first_since(sequences.clone(), build_key, limit)
             .await?;

@@ -2,7 +2,7 @@
 //! the newest entry that it has seen of each epoch.
 //!
 //! Invariant: an agent gets no answer from a log that lacks its entry of the present epoch, nor while a sibling or a worker reports
-//! one that can contradict an outcome. If the log lacks one of a former epoch, it first loses each outcome of the
+//! a lost one. If the log lacks one of a former epoch, it first loses each outcome of the
 //! agent's bank that the lost entries can contradict. A report lasts as long as its agent names the entry.
 
 use std::cmp::Ordering;
@@ -147,11 +147,13 @@ impl Ledger {
 
     async fn require_undisputed(&self, bank: BankId) -> Result<(), RequestError> {
         self.check_worker_entries().await?;
-        if !self.shared.core.lock().state.has_disputed_job(bank) {
+        if !self.shared.core.lock().state.has_loss_report(bank) {
             return Ok(());
         }
         // A follower may not have applied the withdrawal.
         self.require_leadership()?;
+        // It fails if the rollback has lost an import, and that error names the backup that the recovery needs.
+        self.commit_record().await?;
         Err(RequestError::Rejected(format!(
             "the shard lacks an entry that a worker or another agent of {bank} has seen committed, so it may have lost jobs; its operators must declare a recovery"
         )))

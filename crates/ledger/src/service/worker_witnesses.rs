@@ -1,18 +1,20 @@
 //! A bank's agents that have seen a rollback's lost entries can all be down. A worker that has run throughout has
 //! seen them too, and unlike another bank it is trusted. It names its newest entry when it connects to a replica.
 //!
-//! Invariant: a leader answers no agent before it has checked the first entry that each connected worker has named.
+//! Invariant: a leader checks the first entry that each connected worker has named at once, and answers no agent before that.
 
 use std::{
     cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
 };
 
 use bulwark_messages::ledger_api::{CommittedEntry, LedgerResponse};
 use bulwark_types::ids::WorkerId;
 
 use super::{Ledger, RequestError};
-use crate::command::Command;
+use crate::{command::Command, state::LEASE_TICK_INTERVAL_MS};
 
 /// A worker's later entries can be from after the rollback, which preceded this replica's boot.
 #[derive(Default)]
@@ -22,12 +24,11 @@ pub(super) struct WorkerEntries {
 }
 
 impl WorkerEntries {
-    pub fn record_entry(&mut self, worker: WorkerId, entry: Option<CommittedEntry>) {
-        if let Some(entry) = entry
-            && self.known_workers.insert(worker)
-        {
-            self.unchecked_entries.insert(worker, entry);
-        }
+    /// Returns whether `entry` is the first of `worker`, and so needs a check.
+    pub fn record_entry(&mut self, worker: WorkerId, entry: Option<CommittedEntry>) -> bool {
+        let first_entry = entry.filter(|_| self.known_workers.insert(worker));
+        (self.unchecked_entries).extend(first_entry.map(|entry| (worker, entry)));
+        first_entry.is_some()
     }
 }
 
@@ -43,12 +44,29 @@ impl Ledger {
         }
     }
 
+    /// The workers soon replace their entries, so a loss must reach the log before this replica stops, even if no agent asks.
+    pub(super) async fn monitor_worker_entries(&self) -> Infallible {
+        let mut receiver = self.worker_entries.subscribe();
+        loop {
+            drop((receiver.wait_for(|entries| !entries.unchecked_entries.is_empty())).await);
+            self.wait_for_leadership().await;
+            let check = async {
+                self.wait_for_leader_time().await?;
+                self.commit_min_version().await?;
+                self.check_worker_entries().await
+            };
+            if check.await.is_err() {
+                tokio::time::sleep(Duration::from_millis(LEASE_TICK_INTERVAL_MS)).await;
+            }
+        }
+    }
+
     /// Logs each loss that the workers' entries show, as if an agent of every bank had named them.
     pub(super) async fn check_worker_entries(&self) -> Result<(), RequestError> {
         loop {
             let first = (self
                 .worker_entries
-                .lock()
+                .borrow()
                 .unchecked_entries
                 .first_key_value())
             .map(|(&worker, &seen)| (worker, seen));
@@ -67,7 +85,8 @@ impl Ledger {
                 }
                 _ => {}
             }
-            self.worker_entries.lock().unchecked_entries.remove(&worker);
+            (self.worker_entries)
+                .send_if_modified(|entries| entries.unchecked_entries.remove(&worker).is_some());
         }
     }
 

@@ -127,6 +127,17 @@ impl LedgerState {
         self.get_expiry_clock().find_time_before(retention_ms)
     }
 
+    /// Returns the prune limit and the present for the history with `base`. An import's times are those of another
+    /// shard, which has not followed the steps of this one's clocks.
+    pub fn get_retention_times(&self, base: u64, retention_ms: u64) -> (Timestamp, Timestamp) {
+        let limit = self.get_prune_limit(retention_ms);
+        if base == 0 {
+            return (limit, self.time);
+        }
+        let now = self.get_expiry_clock().get_deletion_time();
+        (limit.min(now.subtract_ms(retention_ms)), now)
+    }
+
     /// Returns the time by which the entries of holds are deleted.
     pub fn get_expiry_time(&self) -> Timestamp {
         self.get_expiry_clock().get_deletion_time()

@@ -113,13 +113,9 @@ impl LedgerState {
         self.list_reported_times(bank).chain(released_time).min()
     }
 
-    /// Returns whether a reported entry can have decided a job of `bank` that this log decides too.
-    pub fn has_disputed_job(&self, bank: BankId) -> bool {
-        self.list_reported_times(bank).any(|time| {
-            self.has_live_job_since(bank, time)
-                || (self.resumed_decisions.iter())
-                    .any(|resumed| resumed.decision.bank == bank && resumed.was_live_at(time))
-        })
+    /// Returns whether a worker or an agent of `bank` reports a lost entry. That can have admitted a job under any key.
+    pub fn has_loss_report(&self, bank: BankId) -> bool {
+        self.list_reported_times(bank).next().is_some()
     }
 
     /// Returns the time of the last entry before the rollback that has removed one with `time`.

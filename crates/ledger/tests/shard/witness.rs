@@ -164,12 +164,13 @@ async fn a_sibling_gets_no_answer_while_a_report_disputes_an_outcome() {
     client.submit_job(0, 60_000).await;
     let mut lost = fetch_entry(&client, None).await.unwrap();
     lost.position.index += 1_000_000;
-    for (time, is_disputed) in [(earlier_time, false), (lost.time, true)] {
+    // No job was live at `earlier_time`, but the lost entries can have admitted one.
+    for time in [earlier_time, lost.time] {
         assert_eq!(
             fetch_entry(&client, Some(CommittedEntry { time, ..lost })).await,
             None
         );
-        assert_eq!(call_as_sibling().await, !is_disputed);
+        assert!(!call_as_sibling().await);
         // Its operator has deleted the first agent's file.
         assert!(fetch_entry(&client, None).await.is_some());
         assert!(call_as_sibling().await);

@@ -162,9 +162,13 @@ impl<'a> Operators<'a> {
                 &world.disks[usize::from(replica)],
                 [derive_tls_key(ReplicaId { shard, replica })],
             );
+            let details = bulwark_types::record::ConsentDetails {
+                has_intact_log: true,
+                ..Default::default()
+            };
             let consent = self
                 .build_epochs(&record)
-                .leave_epoch(disk, replica, &copy, Default::default(), &keys)
+                .leave_epoch(disk, replica, &copy, details, &keys)
                 .await;
             consents.push(consent.expect("no founder has a longer log"));
         }

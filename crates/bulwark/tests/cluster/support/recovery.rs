@@ -34,6 +34,11 @@ pub async fn collect_consents(
 /// Has the stopped `founders` of `shard` consent to `backup`, declares the recovery, and installs it at the founders.
 pub async fn declare_recovery(directory: &Path, shard: u16, backup: &str, founders: [u8; 3]) {
     let files = collect_consents(directory, shard, backup, founders, "").await;
+    declare_consents(directory, shard, &files, founders).await;
+}
+
+/// Declares the recovery to which the `files` of the `founders` consent, and installs it at the founders.
+pub async fn declare_consents(directory: &Path, shard: u16, files: &str, founders: [u8; 3]) {
     let names = founders.map(|index| format!("ledger-{shard}-{index}"));
     for command in [
         format!("authority recover-shard --directory authority {shard} {files}"),
@@ -55,7 +60,13 @@ pub async fn restore_shard(
     restore_founders(directory, shard, backup, founders).await
 }
 
-async fn restore_founders(directory: &Path, shard: u16, backup: &str, founders: [u8; 3]) -> String {
+/// Installs the declaration at all five replicas, and restores the `founders`. Returns the output of a restore.
+pub async fn restore_founders(
+    directory: &Path,
+    shard: u16,
+    backup: &str,
+    founders: [u8; 3],
+) -> String {
     let names = [0, 1, 2, 3, 4]
         .map(|index| format!("ledger-{shard}-{index}"))
         .join(" ");

@@ -216,9 +216,13 @@ impl Shard {
                 open_disk(replica),
                 [derive_tls_key(ReplicaId { shard, replica })],
             );
+            let details = bulwark_types::record::ConsentDetails {
+                has_intact_log: true,
+                ..Default::default()
+            };
             consents.push(
                 epochs
-                    .leave_epoch(&disk, replica, &copy, Default::default(), &keys)
+                    .leave_epoch(&disk, replica, &copy, details, &keys)
                     .await
                     .expect("a consent"),
             );
