@@ -71,7 +71,9 @@ def test_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Ba
     command = [os.environ["BULWARK_BINARY"], "journal", "export", str(contributor.data_directory)]
     lines = subprocess.check_output(command, text=True).splitlines()
     records = [json.loads(line) for line in lines if response.json()["borrower_digest"] in line]
-    assert {(record["submitter"], record["outcome"]) for record in records} == {
+    outcomes = {(record["submitter"], record["outcome"]) for record in records}
+    # The refused request has this line too if it has waited for a possible refund.
+    assert outcomes - {("bank-00", "deferred")} == {
         ("bank-00", "contributed"),
         ("bank-00", "budget_exhausted"),
         ("bank-01", "contributed"),

@@ -327,6 +327,7 @@ async fn job_that_reaches_agents_with_different_templates_costs_one_unit() {
             answers.extend(agent.collect_rows(&checks).await);
         }
     }
+    assert_eq!(answers[6..], [EXHAUSTED; 2], "the budget is exceeded");
     assert_eq!(
         answers,
         [[Contributed; 6].as_slice(), &[EXHAUSTED; 2]].concat(),
