@@ -322,6 +322,7 @@ impl Committee {
         if !seated_fast_members.is_quorum()
             && let clique = self.find_fast_clique(context, liveness)
             && clique.len() >= members.len()
+            && (clique - self.slow_members.get_members()).is_quorum()
         {
             if let Some(epoch) = self.create_epoch(context, liveness, clique, Search::Fill, slot) {
                 (self.main, self.trial) = (Some(epoch), None);
