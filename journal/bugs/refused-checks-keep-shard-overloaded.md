@@ -10,4 +10,5 @@
 
 **Test.** `overload_ends_after_a_stall_although_most_rows_are_refused_by_contributors`. It failed with such rows merely removed.
 
-**Cost.** Refused checks raise the shard's proven throughput, which is too high if the mix then changes at once. Each group's window still follows its own results.
+**A wrong first fix** counted such rows in every state. A second tester then sent 600 checks/s of an exhausted borrower before an overload: the proven throughput became the rate of the 424s,
+and the overload's 429s took 2.2 s instead of 0.25 s. They now count only during an overload, whose pacing needs them. The tester's script passes; no test in the suite shows this case.

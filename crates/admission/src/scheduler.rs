@@ -231,9 +231,12 @@ impl<K: Copy + Ord> Scheduler<K> {
             .retain(|decision| !matches!(decision, Decision::Refuse(other, _) if *other == key));
     }
 
-    /// Removes a row that a contributor has refused. It counts as throughput, since it was paced like any other.
+    /// Removes a row that a contributor has refused. During an overload it counts as throughput, since it was paced like
+    /// any other. Otherwise it proves no capacity.
     pub fn finish_refused_row(&mut self, key: K) {
-        if let Some((demand, Stage::Collecting(_))) = self.rows.get_row(key) {
+        if let Some((demand, Stage::Collecting(_))) = self.rows.get_row(key)
+            && self.is_overloaded(self.now)
+        {
             self.refused_block_count += demand.block_count;
             self.forecaster.record_production(demand.block_count);
         }
@@ -390,10 +393,9 @@ impl<K: Copy + Ord> Scheduler<K> {
             );
         let has_steady_arrivals =
             queue.compute_arrival_rate() <= (STEADY_LOAD_FACTOR + outage_factor) * throughput;
-        if self.is_overloaded(self.now) {
+        if self.is_overloaded(self.now) || self.has_inherited_overload() {
             LoadState::Overloaded
         } else if has_steady_arrivals
-            && !self.has_inherited_overload()
             && queue.count_blocks() as f64 <= OUTAGE_MS as f64 * throughput
         {
             LoadState::Steady

@@ -402,8 +402,13 @@ impl<K: Copy + Ord> Sequencer<K> {
     }
 
     fn fail_row(&mut self, key: K, error: RowError) {
-        tracing::debug!(?error, submitter = ?self.rows.get(&key).map(|pending| pending.row.get_header().submitter), "a row has failed");
-        tracing::debug!(?error, "refused a row");
+        let header = self.rows.get(&key).map(|pending| pending.row.get_header());
+        tracing::debug!(
+            ?error,
+            submitter = ?header.map(|header| header.submitter),
+            job = ?header.map(|header| header.job_id.to_string()),
+            "refused a row"
+        );
         if matches!(error, RowError::Contributor(..)) {
             self.scheduler.finish_refused_row(key);
         }
