@@ -67,6 +67,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [The online phase: five trade-offs on real machines](tradeoff-online-phase.md)
 - [Spare workers](deploy-spare-workers.md)
 - [Leads in the workers and in sealing](leads-workers.md)
+- [Releasing a verdict only after its commit (not built)](verdict-after-commit.md)
 
 ## Books and borrower IDs
 
@@ -80,6 +81,8 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Reading positions](agent-positions.md), since replaced by [book-contract](book-contract.md)
 - [PostgreSQL as banks run it](agent-postgresql.md), since replaced by [postgresql-mirror](postgresql-mirror.md)
 - [Leads in books and queries](leads-books.md)
+- [Third attempts at hidden debt (KW2, KW7 to KW9)](hidden-debt-third-attempts.md)
+- [Following only what is recognized](postgresql-recognized-objects.md)
 
 ## Loans, receipts and the API
 
@@ -90,6 +93,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Finding a job by the bank's own reference](job-references.md)
 - [A default policy without a redundant scenario](policy-default.md)
 - [Statements from sums](statements.md)
+- [The order of a hold's changes](hold-changes.md)
 
 ## Agents, budgets and callbacks
 
@@ -138,6 +142,8 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [A continuous archive](continuous-archive.md)
 - [Leads on backups, callbacks and statements](leads-ledger-and-callbacks.md)
 - [Leads in replication and the terminal store](leads-replication.md)
+- [Deadlines and expiries need two clocks](expiry-clock.md)
+- [No ballot is used twice](unique-ballots.md)
 
 ## Membership, shards and operations
 

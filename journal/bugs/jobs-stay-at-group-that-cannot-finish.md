@@ -14,3 +14,6 @@ The first and the third test failed without the fix. The second was not run with
 [its own group](refunded-job-yields-verdict.md) at will. Such a release costs no attempt, so only releases that cost one count.
 
 **Cost.** New checks still go first to a group with wrong clocks, which costs each an attempt and a unit of query budget.
+
+A second tester found another cost, which is open. A group without three connected members offers nothing, so the leader refuses its rows at once, whatever time they have left.
+With two members down and a cut of 2 s between two others, 33 and 34 of 80 checks with 15 s timeouts got 429, and none at 28eb9ef9. Keeping such a group in the leader's view as unavailable is untried.
