@@ -9,7 +9,10 @@ from local_cluster import APPLICATION, BINARY, run_cluster, wait_until
 
 def test_rerun_pays_again_only_once_the_missing_bank_is_back(tmp_path: Path) -> None:
     request = {"application": APPLICATION, "timeout_ms": 9000, "priority": "live"}
-    rows = [{"borrower_id": "b-1"}, {"borrower_id": "b-2", "contributors": ["bank-02"]}]
+    rows: list[dict[str, object]] = [
+        {"borrower_id": "b-1"},
+        {"borrower_id": "b-2", "contributors": ["bank-02"]},
+    ]
     path = tmp_path / "checks.jsonl"
     path.write_text("".join(json.dumps(request | row) + "\n" for row in rows))
     with run_cluster(tmp_path / "cluster") as cluster:
