@@ -198,6 +198,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [The promise check after separate inputs, several agents, credits and seed tables](promise-check-inputs-and-agents.md)
 - [The promise check after slow members, exclusion and P11](promise-check-networks-and-books.md)
 - [Review of inputs, receipts, budgets and planned leases](input-review.md)
+- [The fixes of the bugs of 28eb9ef9, and their checks](check-of-28eb9ef9.md)
 
 ## Successors of removed tests
 

@@ -13,3 +13,5 @@ so none could replace it. Finding a member slow now ends the guests' penalties.
 **Test.** `third_slow_member_loses_its_seat_to_a_recovered_one`. It failed without the fix.
 
 **Limit.** Unseated members see no batches, so a third member whose heartbeats are prompt still waits for their trials.
+
+**Open.** The tester's script still fails in 5 of 10 runs on four cores each: no check expires, but up to a quarter get 429. The [later condition](marked-coordinator-restarts-epochs.md) is not the cause: 2 of 4 runs failed without it, and 3 of 6 with it.

@@ -8,4 +8,4 @@
 
 **Fix.** A committee is replaced for that reason only by one that has three unmarked members.
 
-**Test.** None in the suite. The tester's script on processes shows it.
+**Test.** None in the suite. The tester's script on processes now counts 4 or 5 epochs.
