@@ -54,7 +54,7 @@ pub const INITIAL_GROUP_ROW_COUNT: f64 = 3.0;
 pub const STEADY_LOAD_FACTOR: f64 = 1.35;
 /// The longest outage whose backlog is no increase of the load.
 pub const OUTAGE_MS: u64 = 2500;
-/// A new leader is overloaded if its banks offer this multiple of the proven throughput.
+/// A new leader's load is not steady if its banks offer this multiple of the proven throughput.
 pub const TAKEOVER_LOAD_FACTOR: f64 = 1.8;
 /// If its commits have a queue too, a row needs this much time. The rows of the former leader arrive at once.
 pub const TAKEOVER_REQUIRED_MS: f64 = 1700.0;

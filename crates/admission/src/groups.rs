@@ -58,7 +58,7 @@ pub enum LoadState {
     Steady,
     /// It has not, so a delay is a queue.
     Rising,
-    /// Rows have lately been refused for the backlog, or this leader has just taken over an overloaded shard.
+    /// Rows have lately been refused for the backlog.
     Overloaded,
 }
 

@@ -393,9 +393,10 @@ impl<K: Copy + Ord> Scheduler<K> {
             );
         let has_steady_arrivals =
             queue.compute_arrival_rate() <= (STEADY_LOAD_FACTOR + outage_factor) * throughput;
-        if self.is_overloaded(self.now) || self.has_inherited_overload() {
+        if self.is_overloaded(self.now) {
             LoadState::Overloaded
         } else if has_steady_arrivals
+            && !self.has_inherited_overload()
             && queue.count_blocks() as f64 <= OUTAGE_MS as f64 * throughput
         {
             LoadState::Steady
@@ -724,6 +725,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         self.start_collection(group, &rows);
         // A window that is filled at once also empties at once, which leaves a shared resource idle.
         if load.state == LoadState::Overloaded
+            || load.delays.has_inherited_overload
             || (load.state == LoadState::Rising && self.forecaster.is_saturated())
         {
             let duration_ms = block_count as f64 / (MARGIN_FACTOR * load.expected_throughput);
