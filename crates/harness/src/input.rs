@@ -29,10 +29,6 @@ impl RunInput {
         let mut input = Self::read_or_generate(arguments, bank_count, seed, trace_index)?;
         for (index, entry) in input.entries.iter_mut().enumerate() {
             entry.index = index;
-            ensure!(
-                !entry.hold || arguments.remote.cluster.is_none(),
-                "holds need a new cluster, since the checker must know all of them; omit --cluster"
-            );
         }
         Ok(input)
     }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bulwark_deploy::{BankManifest, ClusterManifest};
 use bulwark_types::{
     ids::{GroupId, NodeId},
@@ -77,6 +77,12 @@ impl Run {
         let initial_accounts = read_settled_accounts(&client).await?;
         let initial_totals = (read_settled_totals(&client).await)
             .context("the cluster has live jobs of another client, or a shard does not answer")?;
+        ensure!(
+            !self.input.entries.iter().any(|entry| entry.hold)
+                || (initial_totals.admitted_count == 0
+                    && self.banks.len() == self.manifest.banks.len()),
+            "holds need a cluster without earlier jobs and all banks in --submitters, since the checker must know all of them"
+        );
         let start_time =
             (self.start_time).unwrap_or(Timestamp::from(SystemTime::now()).add_ms(START_DELAY_MS));
         let clock = RunClock::new(start_time).with_context(|| {
