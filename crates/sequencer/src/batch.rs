@@ -67,6 +67,8 @@ pub(crate) struct Batch {
     /// Those that an open row lacks.
     sources: BTreeMap<(BankId, InputKind), Source>,
     asked_bank_count: usize,
+    /// When each source was complete, in ms after `formed_at`. Empty unless `batch_timeline` is logged.
+    vote_times_ms: Vec<u64>,
     max_hedge_delay_ms: u64,
     open_rows: RowSet,
     saved_rows: RowSet,
@@ -175,6 +177,7 @@ impl Batch {
             formed_at: now,
             sources,
             asked_bank_count: 0,
+            vote_times_ms: Vec::new(),
             max_hedge_delay_ms: rows
                 .iter()
                 .map(|row| row.get_collection_ms() / 2)
@@ -344,6 +347,20 @@ impl Batch {
             if self.sources.is_empty() {
                 context.metrics.record_last_vote(call.agent.bank);
             }
+            if tracing::enabled!(target: "batch_timeline", tracing::Level::DEBUG) {
+                self.log_vote(call.agent.bank, now);
+            }
+        }
+    }
+
+    /// Notes that a source of `bank` is complete, and logs the distribution of these times after the last one.
+    fn log_vote(&mut self, bank: BankId, now: Timestamp) {
+        let last = now.get_ms_since(self.formed_at);
+        self.vote_times_ms.push(last);
+        if self.sources.is_empty() {
+            let times = &self.vote_times_ms;
+            let (half, most) = (times[times.len() / 2], times[times.len() * 9 / 10]);
+            tracing::debug!(target: "batch_timeline", rows = self.entries.len(), half, most, last, %bank, "votes");
         }
     }
 

@@ -32,6 +32,8 @@ use crate::{
     vote::{list_failed_rows, parse_vote},
 };
 
+const STATE_LOG_INTERVAL_MS: u64 = 250;
+
 /// What the owner of a [`Sequencer`] must do.
 #[derive(Debug)]
 pub enum Action<K> {
@@ -120,6 +122,7 @@ pub struct Sequencer<K> {
     poll_times: BTreeSet<(Timestamp, u64)>,
     /// Until then the leader's own pause explains a bank's silence.
     starved_until: Timestamp,
+    state_logged_at: Timestamp,
     actions: Vec<Action<K>>,
 }
 
@@ -143,6 +146,7 @@ impl<K: Copy + Ord> Sequencer<K> {
             batches: BTreeMap::new(),
             poll_times: BTreeSet::new(),
             starved_until: Timestamp::default(),
+            state_logged_at: Timestamp::default(),
             actions: Vec::new(),
         }
     }
@@ -307,6 +311,9 @@ impl<K: Copy + Ord> Sequencer<K> {
         let decisions = self.scheduler.poll_decisions(supplies, is_permitted, now);
         let status = self.scheduler.get_status();
         self.context.metrics.record_status(status);
+        if tracing::enabled!(target: "batch_timeline", tracing::Level::DEBUG) {
+            self.log_scheduler_state(supplies, now);
+        }
         tracing::trace!(
             ?status,
             ?supplies,
@@ -327,6 +334,29 @@ impl<K: Copy + Ord> Sequencer<K> {
     /// Returns the actions since the last call.
     pub fn take_actions(&mut self) -> Vec<Action<K>> {
         mem::take(&mut self.actions)
+    }
+
+    /// Logs the scheduler's state and the sums of `supplies`, at most once in `STATE_LOG_INTERVAL_MS`.
+    fn log_scheduler_state(&mut self, supplies: &[GroupSupply], now: Timestamp) {
+        if now.get_ms_since(self.state_logged_at) < STATE_LOG_INTERVAL_MS {
+            return;
+        }
+        self.state_logged_at = now;
+        let status = self.scheduler.get_status();
+        let sum_supplies = |get: fn(&GroupSupply) -> u64| supplies.iter().map(get).sum::<u64>();
+        tracing::debug!(
+            target: "batch_timeline",
+            window = status.window_row_count as u64,
+            delay = status.delay_ms as u64,
+            queued = self.scheduler.count_queued_rows(),
+            pending = self.rows.len(),
+            leased = sum_supplies(|supply| supply.leased_row_count),
+            stock = sum_supplies(|supply| supply.stock_block_count),
+            peak = sum_supplies(|supply| supply.peak_block_count),
+            available = sum_supplies(|supply| supply.is_available.into()),
+            overloaded = self.scheduler.is_overloaded(now),
+            "scheduler"
+        );
     }
 
     fn enqueue_row(
