@@ -30,6 +30,7 @@ fn measure_review(requirements: &mut Requirements, name: &str, scenario: &Scenar
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn review_gets_the_spare_capacity() {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {

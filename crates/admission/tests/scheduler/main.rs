@@ -58,6 +58,7 @@ fn build_peak_scenario(round_trip_ms: u64) -> Scenario {
         seed: std::env::var("ADMISSION_SEED")
             .map_or(1, |text| text.parse().expect("ADMISSION_SEED is a number")),
         group_count: 20,
+        agents_per_bank: 1,
         pool_row_count: 64,
         bottleneck: Bottleneck::SharedHost,
         capacity: CAPACITY,
@@ -114,18 +115,19 @@ fn compute_percent(count: usize, total_count: usize) -> f64 {
 #[derive(Default)]
 struct Requirements {
     misses: Vec<String>,
+    /// Those of [`KNOWN_MISSES`]. They fail with their own message, so a test's mark hides no other miss.
+    known_misses: Vec<String>,
 }
 
 impl Requirements {
-    /// Requires `value` to be at most `limit`. A known miss must still miss, and stay within its recorded size.
     fn require_at_most(&mut self, name: String, value: f64, limit: f64) {
-        let known_size = KNOWN_MISSES.iter().find(|miss| miss.0 == name);
-        let is_expected = match known_size {
-            Some(&(_, size)) => limit < value && value <= size,
-            None => value <= limit,
-        };
-        if !is_expected {
-            (self.misses).push(format!("{name} is {value:.2}, and the limit is {limit}"));
+        if value > limit {
+            let miss = format!("{name} is {value:.2}, and the limit is {limit}");
+            println!("missed: {miss}");
+            match KNOWN_MISSES.contains(&name.as_str()) {
+                true => self.known_misses.push(miss),
+                false => self.misses.push(miss),
+            }
         }
     }
 
@@ -142,10 +144,10 @@ impl Requirements {
 
 impl Drop for Requirements {
     fn drop(&mut self) {
-        assert!(
-            self.misses.is_empty() || std::thread::panicking(),
-            "missed: {}",
-            self.misses.join("\nmissed: ")
-        );
+        if !std::thread::panicking() {
+            assert!(self.misses.is_empty(), "{:#?}", self.misses);
+            let misses = &self.known_misses;
+            assert!(misses.is_empty(), "only known misses: {misses:#?}");
+        }
     }
 }

@@ -30,6 +30,8 @@ const PRODUCTION_REPORT_FACTOR: f64 = 4.0;
 const BATCH_COST_MS: f64 = 4.0;
 /// The capacity is that with this many batches per second, or with full ones.
 const EFFICIENT_BATCHES_PER_SECOND: f64 = 10.0;
+/// An exchange between a bank's two agents, with their syncs. They run one at a time, and a vote needs one.
+const SIBLING_EXCHANGE_MS: u64 = 70;
 /// The time until the heartbeats confirm that a bank is down.
 const DEAD_BANK_NOTICE_MS: u64 = 2250;
 
@@ -94,6 +96,7 @@ pub enum Fault {
 pub struct Scenario {
     pub seed: u64,
     pub group_count: usize,
+    pub agents_per_bank: usize,
     /// The rows of a group's full stock.
     pub pool_row_count: u64,
     pub bottleneck: Bottleneck,
@@ -555,6 +558,10 @@ impl Model<'_> {
             Bottleneck::LeaderLink => self.use_resource(1.0, 0.8 * row_count as f64),
             Bottleneck::SharedHost => self.use_resource(1.0, 0.2 * row_count as f64),
             _ => now_ms,
+        };
+        let served_at_ms = match self.scenario.agents_per_bank {
+            1 => served_at_ms,
+            _ => served_at_ms.next_multiple_of(SIBLING_EXCHANGE_MS) + SIBLING_EXCHANGE_MS,
         };
         let voted_at_ms = served_at_ms
             + self.draw_network_ms(1.0)

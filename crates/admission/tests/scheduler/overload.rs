@@ -22,13 +22,14 @@ fn list_light_banks(jobs: &[Job], total_count: f64) -> Vec<usize> {
 fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
     let mut requirements = Requirements::default();
     let loads = [
-        (2.0, 3000, 0),
-        (2.0, 3000, 5000),
-        (4.0, 3000, 0),
-        (4.0, 3000, 5000),
-        (4.0, 60_000, 0),
+        (2.0, 3000, 0, 1),
+        (2.0, 3000, 5000, 1),
+        (4.0, 3000, 0, 1),
+        (4.0, 3000, 5000, 1),
+        (4.0, 60_000, 0, 1),
+        (4.0, 3000, 0, 2),
     ];
-    for (bottleneck, (factor, timeout_ms, start_ms)) in BOTTLENECKS
+    for (bottleneck, (factor, timeout_ms, start_ms, agents_per_bank)) in BOTTLENECKS
         .iter()
         .flat_map(|&bottleneck| loads.map(|load| (bottleneck, load)))
     {
@@ -37,6 +38,7 @@ fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
             bottleneck,
             capacity,
             pool_row_count,
+            agents_per_bank,
             loads: vec![
                 Load {
                     period_ms: 0..start_ms,
@@ -64,8 +66,9 @@ fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
             .clone()
             .filter(|job| job.outcome != Outcome::OnTime))
         .count();
+        let agents = ["", ", two agents"][agents_per_bank - 1];
         let run = format!(
-            "{bottleneck:?}, {round_trip_ms} ms, {factor} x {capacity:.0}/s from {start_ms} ms, timeout {timeout_ms} ms"
+            "{bottleneck:?}, {round_trip_ms} ms, {factor} x {capacity:.0}/s from {start_ms} ms, timeout {timeout_ms} ms{agents}"
         );
         println!("{run}: goodput {goodput:.3}, light banks lose {lost_count}, {summary:?}");
         for (name, value, limit) in [
@@ -101,6 +104,7 @@ fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn overload_of_a_fast_shard_is_refused() {
     check_overload(HIGH_CAPACITY, 20, 190);
 }
@@ -111,11 +115,13 @@ fn overload_of_a_shard_near_the_peak_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn overload_of_a_slow_shard_is_refused() {
     check_overload(CAPACITY / 5.0, 5, 64);
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn overload_of_a_slow_shard_on_a_slow_network_is_refused() {
     check_overload(CAPACITY / 3.0, 35, 64);
 }
@@ -232,6 +238,7 @@ fn require_deadlines(requirements: &mut Requirements, scenario: &Scenario) {
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn cold_shard_with_a_very_low_capacity_finishes_its_admitted_jobs() {
     let requirements = &mut Requirements::default();
     for bottleneck in BOTTLENECKS.into_iter().chain([Bottleneck::Evaluation]) {
@@ -256,6 +263,7 @@ fn cold_shard_with_a_very_low_capacity_finishes_its_admitted_jobs() {
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn admitted_jobs_survive_a_loss_of_capacity() {
     let requirements = &mut Requirements::default();
     for bottleneck in BOTTLENECKS.into_iter().chain([Bottleneck::Evaluation]) {
@@ -298,16 +306,22 @@ fn small_bank_of_a_small_overloaded_shard_is_served() {
             ..build_peak_scenario(10)
         })
     }));
-    let total = summarize_jobs(jobs.iter());
-    assert!(total.late_count <= total.on_time_count / 1000, "{total:?}");
     let summary = summarize_jobs(jobs.iter().filter(|job| job.bank == 2));
-    assert!(
-        summary.offered_count - summary.on_time_count <= summary.offered_count / 2000,
-        "{summary:?}"
-    );
+    let mut requirements = Requirements::default();
+    for (name, count, limit) in [
+        ("late jobs", summarize_jobs(jobs.iter()).late_count, 0),
+        (
+            "jobs lost by the small bank",
+            summary.offered_count - summary.on_time_count,
+            summary.offered_count / 2000,
+        ),
+    ] {
+        requirements.require_at_most(format!("small shard: {name}"), count as f64, limit as f64);
+    }
 }
 
 #[test]
+#[should_panic(expected = "only known misses")]
 fn bank_with_a_slow_link_is_limited_to_what_it_carries() {
     let mut requirements = Requirements::default();
     for factor in [2.0, 4.0] {
