@@ -33,7 +33,7 @@ every 500 ms. It replaces the former watermark, and is the one piece of that mac
 | The position in the segment's header | Every sync writes a second page, and a deleted or restored segment takes its header along. |
 | Syncing the head before each answer | A second sync in series |
 
-That left a power loss together with damage to the very last frame of its final 500 ms undetected, so the head [is now synced before each answer](bugs/damaged-last-frame-is-undetected.md).
+That left a power loss together with damage to the very last frame of its final 500 ms undetected, so each frame [now has a copy in the same sync](bugs/damaged-last-frame-is-undetected.md).
 
 ## Lost records
 

@@ -136,7 +136,7 @@ def test_power_loss_keeps_jobs_holds_budgets_and_keys(
         assert cluster.run_checks(1) == {"succeeded": 1}
 
 
-def test_damage_to_the_last_answered_frame_is_a_gap_after_a_power_loss(
+def test_damage_to_the_last_answered_frame_loses_no_line_after_a_power_loss(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     state = record_syncs(tmp_path, monkeypatch)
@@ -149,8 +149,9 @@ def test_damage_to_the_last_answered_frame_is_a_gap_after_a_power_loss(
         directory = Path(agent["data_directory"])
         state.restore_directory(directory)
         segment = max(directory.glob("journal/*.open"))
-        os.truncate(segment, segment.stat().st_size - 1)
+        content = segment.read_bytes().rstrip(b"\0")
         command = [BINARY, "journal", "export", str(directory)]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        assert result.returncode == 1
-        assert "is truncated or damaged" in result.stderr
+        expected_lines = subprocess.run(command, capture_output=True, check=True).stdout
+        assert expected_lines.count(b'"contributed"') == 1
+        os.truncate(segment, len(content) - 1)
+        assert subprocess.run(command, capture_output=True, check=True).stdout == expected_lines

@@ -6,10 +6,11 @@
 
 **Cause.** The head was synced only by the maintenance.
 
-**Fix.** The head is synced after each frame, and before its answers.
+**Fix.** With one sync of one copy, the two cases leave the same bytes. So each frame is also written to one of two slots at the start of its segment, and one sync covers both. The frame is read from
+whichever is intact. A frame over 128 KiB has no copy, and its answers wait for the head's sync.
 
-With one sync of one copy, the two cases leave the same bytes. A second copy in the same write shares the first one's sectors, and is overwritten by the next frame. A copy in another file that is synced in parallel needs a thread, two slots and a new format.
+The first fix synced the head after every frame. That put two syncs in series before each vote.
 
-**Test.** `test_damage_to_the_last_answered_frame_is_a_gap_after_a_power_loss` drops every unsynced write. It failed on 28eb9ef9.
+**Test.** `test_damage_to_the_last_answered_frame_loses_no_line_after_a_power_loss` drops every unsynced write. `power_loss_and_damage_to_the_last_answered_frame_lose_nothing` also tears the next write.
 
-**Cost.** Each batch of rows waits for two syncs in series instead of one, and for four instead of two with a sibling. The second overwrites one sector. It was not measured, since a sync took under 0.01 ms on the test machine.
+**Cost.** Segment format 2, 260 KiB for each segment, and each frame is written twice. A fault that destroys both copies and leaves the rest of the file is found only by the head, which a power loss can set back by 500 ms.

@@ -266,7 +266,7 @@ impl Journal {
         Ok(is_after_gap)
     }
 
-    /// Returns once everything staged would outlast a power loss. That takes one sync of the log and one of its head.
+    /// Returns once everything staged would outlast a power loss. That takes one sync.
     pub fn sync_rows(&mut self) -> Result<()> {
         let mut records = take(&mut self.staged_requests);
         if !self.staged_budget_records.is_empty() {
@@ -360,6 +360,7 @@ impl Journal {
     /// retention and [`request_loss_acceptance`].
     pub fn maintain_files(&mut self) -> Result<()> {
         self.storage.log.restore_head()?;
+        self.storage.log.start_head_sync()?;
         self.storage.log.restore_segment()?;
         let acceptance_path = self.storage.log.directory.join(ACCEPTANCE_FILE);
         if acceptance_path.exists() {

@@ -1,7 +1,8 @@
 //! The log: consecutively numbered segments, and a head file that says how far they have been synced.
 //!
 //! Only one frame is ever unsynced, so a crash can tear only the last one. Invalid bytes are a torn
-//! tail if they are beyond the head and no intact frame follows. Anything else that is missing is a gap.
+//! tail if they are beyond the head, and no intact frame or copy of one follows. Anything else that is missing is a gap.
+//! An answer waits for the head's sync only if its frame is too large for a copy.
 //! The head is outside the directory, so it also shows a deleted or restored one. A file with another name has
 //! the newest segment's number, which tells the deletion of both from a first start.
 
@@ -13,6 +14,7 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    thread::{self, JoinHandle},
 };
 
 use bulwark_storage::{
@@ -178,15 +180,15 @@ pub fn read_log(
             handle_event(Event::MissingSegments(expected_number..number))?;
         }
         expected_number = number + 1;
+        let has_start = segment.position.offset <= segment.get_length()?;
         if read_segment(&mut segment, &mut handle_event)? {
             continue;
         }
-        let (offset, length) = (segment.position.offset, segment.get_length()?);
         let has_synced_frames = match head {
-            Some(head) => (head.segment, head.offset) <= (number, offset) && offset <= length,
-            None => offset == length,
+            Some(head) => (head.segment, head.offset) <= (number, segment.position.offset),
+            None => segment.is_remainder_zeroed()?,
         };
-        match expected_number == next_segment && has_synced_frames {
+        match expected_number == next_segment && has_start && has_synced_frames {
             true => unsealed = Some(segment),
             false => handle_event(Event::Gap(describe_missing_end(&segment)))?,
         }
@@ -207,6 +209,9 @@ pub struct LogWriter {
     /// Locked.
     head_file: File,
     head: Head,
+    /// Whether the head has changed since the start of its last sync.
+    is_head_dirty: bool,
+    head_sync: Option<JoinHandle<io::Result<()>>>,
     /// With its date. It is created by the next append.
     segment: Option<(Segment, String)>,
     next_segment: u64,
@@ -223,6 +228,8 @@ impl LogWriter {
             directory,
             head_file,
             head: Head::default(),
+            is_head_dirty: false,
+            head_sync: None,
             segment: None,
             next_segment: 0,
         })
@@ -278,20 +285,14 @@ impl LogWriter {
                 Segment::create(&self.directory, self.next_segment, &date)?,
                 date,
             ));
-            self.advance_head()?;
+            self.write_head(true)?;
             let path = self.data_directory.join(SEGMENT_NUMBER_FILE);
             (SEGMENT_NUMBER_FORMAT.write(&path, &self.next_segment)).with_path(&path)?;
             self.next_segment += 1;
         }
         let (segment, _) = self.segment.as_mut().expect("a segment has been created");
-        segment.append_frame(frame)?;
-        self.advance_head()
-    }
-
-    fn advance_head(&mut self) -> Result<()> {
-        let end = self.get_end();
-        (self.head.segment, self.head.offset) = (end.segment, end.offset);
-        self.write_head()
+        let has_copy = segment.append_frame(frame)?;
+        self.write_head(!has_copy)
     }
 
     /// Writes the head to its path again if it has been moved, replaced or removed.
@@ -302,24 +303,43 @@ impl LogWriter {
         }
         tracing::warn!(path = %path.display(), "restoring the journal's head");
         self.head_file = lock_head_file(&self.data_directory)?;
-        self.write_head()
+        self.write_head(true)
     }
 
-    /// An answer waits for this sync too, since only the head tells its damaged frame from a torn one.
-    fn write_head(&mut self) -> Result<()> {
+    fn write_head(&mut self, must_sync: bool) -> Result<()> {
+        if let Some((Segment { position, .. }, _)) = &self.segment {
+            (self.head.segment, self.head.offset) = (position.segment, position.offset);
+        }
+        self.is_head_dirty = !must_sync;
         (self
             .head_file
             .write_all_at(&HEAD_FORMAT.encode(&self.head), 0))
-        .and_then(|()| self.head_file.sync_data())
+        .and_then(|()| match must_sync {
+            true => self.head_file.sync_data(),
+            false => Ok(()),
+        })
         .with_path(&self.data_directory.join(HEAD_FILE))
+    }
+
+    /// Syncs the head on another thread, so that no answer waits for it. Returns the previous sync's error.
+    pub fn start_head_sync(&mut self) -> Result<()> {
+        let path = self.data_directory.join(HEAD_FILE);
+        if let Some(sync) = self.head_sync.take_if(|sync| sync.is_finished()) {
+            (sync.join().expect("sync_data does not panic")).with_path(&path)?;
+        }
+        if self.head_sync.is_none() && std::mem::take(&mut self.is_head_dirty) {
+            // A duplicate of `head_file` would keep its lock.
+            let file = File::open(&path).with_path(&path)?;
+            let builder = thread::Builder::new().name("journal-head".into());
+            self.head_sync = Some(builder.spawn(move || file.sync_data()).with_path(&path)?);
+        }
+        Ok(())
     }
 
     /// Writes the end mark. The next append starts a new segment.
     pub fn seal_segment(&mut self) -> Result<()> {
         self.restore_segment()?;
-        (self.segment.take()).map_or(Ok(()), |(mut segment, _)| {
-            segment.append_frame(&Frame::default())
-        })
+        (self.segment.take()).map_or(Ok(()), |(mut segment, _)| segment.append_end_mark())
     }
 
     /// Copies the open segment back to its path if it has been moved, replaced or removed.
@@ -368,7 +388,7 @@ impl LogWriter {
             }
             if is_expired {
                 self.head.first_retained_segment = self.head.first_retained_segment.max(number + 1);
-                self.write_head()?;
+                self.write_head(true)?;
                 ignore_absence(fs::remove_file(path)).with_path(path)?;
             } else if path.extension() == Some(OPEN_EXTENSION.as_ref()) {
                 ignore_absence(fs::rename(path, path.with_extension(CLOSED_EXTENSION)))

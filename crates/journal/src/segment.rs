@@ -1,4 +1,10 @@
-//! One file of the log: a header in two copies, frames, and an empty frame that marks the end.
+//! One file of the log: a header in two copies, two slots, frames, and an empty frame that marks the end.
+//!
+//! A checksum cannot tell a torn frame from one that was synced and then damaged. So each frame is also written
+//! to a slot, and one sync covers both. A frame that is intact in neither was never synced. The slots alternate,
+//! so that a torn write leaves the previous frame's copy. Version 1 has no slots.
+//!
+//! Zeros are written ahead of the frames, so that most syncs change none of the file's metadata.
 //!
 //! `NUMBER-DATE.open` is needed after a crash. `NUMBER-DATE.segment` is complete, and its charges are in
 //! the index too. The frames' salt is random, so that no request can contain a valid frame.
@@ -13,8 +19,9 @@ use std::{
 
 use bulwark_storage::{
     FRAME_HEADER_BYTES, FileFormat, ReadError, encode_frame, read_frame_length,
-    replace_private_file, split_frame,
+    replace_private_file, split_frame, write_frame_header,
 };
+use itertools::Itertools;
 
 use crate::{
     error::{JournalError, Result, WithPath},
@@ -24,11 +31,23 @@ use crate::{
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"BWJOURNL",
+    version: 2,
+};
+const FORMAT_WITHOUT_SLOTS: FileFormat = FileFormat {
     version: 1,
+    ..FORMAT
 };
 /// One copy of the header, which has the number and the salt as fixed-size arrays.
 const HEADER_COPY_BYTES: usize = 8 + FRAME_HEADER_BYTES + 1 + 8 + 4;
 const HEADER_BYTES: u64 = 2 * HEADER_COPY_BYTES as u64;
+/// No two of the header, the slots and the frames share a block of this size.
+const BLOCK_BYTES: u64 = 4096;
+/// A slot has one frame, whose payload is an offset and the frame at that offset. It holds about 500 requests.
+const SLOT_BYTES: u64 = 128 << 10;
+const SLOT_OFFSETS: [u64; 2] = [BLOCK_BYTES, BLOCK_BYTES + SLOT_BYTES];
+const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES + 2 * SLOT_BYTES;
+/// The zeros after the last frame are as long as the frames, up to this.
+const MAX_PREALLOCATED_BYTES: u64 = 1 << 20;
 const SEARCH_BUFFER_BYTES: usize = 1 << 16;
 pub const OPEN_EXTENSION: &str = "open";
 pub const CLOSED_EXTENSION: &str = "segment";
@@ -77,6 +96,10 @@ pub struct Segment {
     pub path: PathBuf,
     pub file: File,
     pub position: Position,
+    /// In the order of their next use.
+    slot_offsets: Vec<u64>,
+    /// The length that this writer has given the file.
+    allocated_length: u64,
 }
 
 impl Segment {
@@ -84,15 +107,19 @@ impl Segment {
         let path = directory.join(format!("{number:010}-{date}.{OPEN_EXTENSION}"));
         let salt: u32 = rand::random();
         let header = FORMAT.encode(&(number.to_le_bytes(), salt.to_le_bytes()));
-        replace_private_file(&path, &header.repeat(2)).with_path(&path)?;
+        let mut content = header.repeat(2);
+        content.resize(FIRST_FRAME_OFFSET as usize, 0);
+        replace_private_file(&path, &content).with_path(&path)?;
         Ok(Self {
             file: (File::options().read(true).write(true).open(&path)).with_path(&path)?,
             path,
             position: Position {
                 segment: number,
                 salt,
-                offset: HEADER_BYTES,
+                offset: FIRST_FRAME_OFFSET,
             },
+            slot_offsets: SLOT_OFFSETS.into(),
+            allocated_length: FIRST_FRAME_OFFSET,
         })
     }
 
@@ -110,14 +137,25 @@ impl Segment {
                 file => file.with_path(path)?,
             },
             position: Position::default(),
+            slot_offsets: Vec::new(),
+            allocated_length: 0,
         };
         for header in (segment.read_bytes(0, HEADER_BYTES as usize)?).chunks(HEADER_COPY_BYTES) {
-            match FORMAT.decode(path, header) {
+            let (result, first_offset, slot_offsets) = match FORMAT.decode(path, header) {
+                Err(ReadError::UnknownVersion { .. }) => (
+                    FORMAT_WITHOUT_SLOTS.decode(path, header),
+                    HEADER_BYTES,
+                    &[][..],
+                ),
+                result => (result, FIRST_FRAME_OFFSET, &SLOT_OFFSETS[..]),
+            };
+            match result {
                 Ok((number, salt)) => {
+                    segment.slot_offsets = slot_offsets.into();
                     segment.position = Position {
                         segment: u64::from_le_bytes(number),
                         salt: u32::from_le_bytes(salt),
-                        offset: offset.max(HEADER_BYTES),
+                        offset: offset.max(first_offset),
                     };
                     return Ok(Some(segment));
                 }
@@ -150,8 +188,8 @@ impl Segment {
         Ok(bytes)
     }
 
-    /// Returns the frame at `offset` and its length, if it is intact.
-    fn read_frame(&self, offset: u64) -> Result<Option<(Frame, u64)>> {
+    /// Returns the payload of the frame at `offset`, if that is intact.
+    fn read_payload(&self, offset: u64) -> Result<Option<Vec<u8>>> {
         let (header, salt) = (
             self.read_bytes(offset, FRAME_HEADER_BYTES)?,
             self.position.salt,
@@ -159,26 +197,47 @@ impl Segment {
         let Ok(length) = read_frame_length(salt, &header) else {
             return Ok(None);
         };
-        if length as u64 > self.get_length()? {
+        if is_zeroed(&header) || length as u64 > self.get_length()? {
             return Ok(None);
         }
-        let bytes = self.read_bytes(offset, length)?;
-        let Ok((payload, _)) = split_frame(salt, &bytes) else {
-            return Ok(None);
-        };
-        match postcard::from_bytes(payload) {
-            Ok(frame) => Ok(Some((frame, length as u64))),
-            Err(_) => Err(JournalError::UnknownFormat(self.path.clone())),
+        let mut bytes = self.read_bytes(offset, length)?;
+        let is_intact = split_frame(salt, &bytes).is_ok();
+        Ok(is_intact.then(|| bytes.split_off(FRAME_HEADER_BYTES)))
+    }
+
+    /// Returns the offset and the payload of the first frame from the position on that has an intact copy.
+    fn find_copy(&self) -> Result<Option<(u64, Vec<u8>)>> {
+        let mut copies = BTreeMap::new();
+        for &slot_offset in &self.slot_offsets {
+            let slot = self.read_payload(slot_offset)?.unwrap_or_default();
+            if let Some((offset, payload)) = slot.split_first_chunk() {
+                copies.insert(u64::from_le_bytes(*offset), payload.to_vec());
+            }
         }
+        Ok(copies.split_off(&self.position.offset).pop_first())
+    }
+
+    /// Lists the offset and the bytes of each part of the file from the position on. Parts overlap by a frame's header.
+    fn read_remainder(&self) -> Result<impl Iterator<Item = Result<(u64, Vec<u8>)>>> {
+        let starts = (self.position.offset..self.get_length()?).step_by(SEARCH_BUFFER_BYTES);
+        Ok(starts.map(|start| {
+            let bytes = self.read_bytes(start, SEARCH_BUFFER_BYTES + FRAME_HEADER_BYTES)?;
+            Ok((start, bytes))
+        }))
+    }
+
+    /// Returns whether the file has only zeros from the position on.
+    pub fn is_remainder_zeroed(&self) -> Result<bool> {
+        (self.read_remainder()?).process_results(|mut parts| parts.all(|part| is_zeroed(&part.1)))
     }
 
     /// Returns the offset of the first intact frame from the position on.
     fn find_frame(&self) -> Result<Option<u64>> {
-        for start in (self.position.offset..self.get_length()?).step_by(SEARCH_BUFFER_BYTES) {
-            let bytes = self.read_bytes(start, SEARCH_BUFFER_BYTES + FRAME_HEADER_BYTES)?;
+        for part in self.read_remainder()?.filter_ok(|part| !is_zeroed(&part.1)) {
+            let (start, bytes) = part?;
             for (offset, header) in (start..).zip(bytes.windows(FRAME_HEADER_BYTES)) {
                 if read_frame_length(self.position.salt, header).is_ok()
-                    && self.read_frame(offset)?.is_some()
+                    && self.read_payload(offset)?.is_some()
                 {
                     return Ok(Some(offset));
                 }
@@ -189,33 +248,74 @@ impl Segment {
 
     /// Reads the next item, and moves the position past it unless it is [`Item::Tail`].
     pub fn read_item(&mut self) -> Result<Item> {
-        let (frame, length) = match self.read_frame(self.position.offset)? {
-            Some(frame) => frame,
+        let offset = self.position.offset;
+        let payload = match self.read_payload(offset)? {
+            Some(payload) => payload,
             // A running agent may have completed the frame during the search.
-            None => match (self.find_frame()?, self.read_frame(self.position.offset)?) {
-                (_, Some(frame)) => frame,
-                (None, None) => return Ok(Item::Tail),
-                (Some(offset), None) => {
-                    self.position.offset = offset;
+            None => match (
+                self.find_copy()?,
+                self.find_frame()?,
+                self.read_payload(offset)?,
+            ) {
+                (_, _, Some(payload)) => payload,
+                (Some((copy_offset, payload)), ..) if copy_offset == offset => payload,
+                (copy, frame_offset, None) => {
+                    let offsets = copy.map(|copy| copy.0).into_iter().chain(frame_offset);
+                    let Some(next_offset) = offsets.min() else {
+                        return Ok(Item::Tail);
+                    };
+                    self.position.offset = next_offset;
                     return Ok(Item::Damage);
                 }
             },
         };
-        self.position.offset += length;
+        let frame: Frame = postcard::from_bytes(&payload)
+            .map_err(|_| JournalError::UnknownFormat(self.path.clone()))?;
+        self.position.offset += (FRAME_HEADER_BYTES + payload.len()) as u64;
         Ok(match frame.records.is_empty() {
             true => Item::End,
             false => Item::Frame(frame),
         })
     }
 
-    /// Writes and syncs `frame` at the position.
-    pub fn append_frame(&mut self, frame: &Frame) -> Result<()> {
-        let bytes = encode_frame(self.position.salt, frame);
-        (self.file.write_all_at(&bytes, self.position.offset))
-            .and_then(|()| self.file.sync_data())
-            .with_path(&self.path)?;
+    /// Writes `bytes` at the position, and syncs the file.
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.position.offset)?;
+        self.file.sync_data()?;
         self.position.offset += bytes.len() as u64;
         Ok(())
+    }
+
+    /// Writes and syncs `frame` at the position of a created segment. Returns whether it fits a slot.
+    pub fn append_frame(&mut self, frame: &Frame) -> Result<bool> {
+        let Position { salt, offset, .. } = self.position;
+        let bytes = encode_frame(salt, frame);
+        let (header, payload) = bytes.split_at(FRAME_HEADER_BYTES);
+        let mut slot = [header, &offset.to_le_bytes(), payload].concat();
+        let (end, fits_slot) = (offset + bytes.len() as u64, slot.len() as u64 <= SLOT_BYTES);
+        let mut write_frame = || {
+            if end > self.allocated_length {
+                let zero_count = (end - FIRST_FRAME_OFFSET).min(MAX_PREALLOCATED_BYTES);
+                self.allocated_length = (end + zero_count).next_multiple_of(BLOCK_BYTES);
+                let zeros = vec![0; (self.allocated_length - end) as usize];
+                self.file.write_all_at(&zeros, end)?;
+            }
+            if fits_slot {
+                write_frame_header(salt, &mut slot);
+                self.file.write_all_at(&slot, self.slot_offsets[0])?;
+                self.slot_offsets.reverse();
+            }
+            self.append_bytes(&bytes)
+        };
+        write_frame().with_path(&self.path)?;
+        Ok(fits_slot)
+    }
+
+    /// Replaces the zeros after the last frame with the end mark.
+    pub fn append_end_mark(&mut self) -> Result<()> {
+        (self.file.set_len(self.position.offset))
+            .and_then(|()| self.append_bytes(&encode_frame(self.position.salt, &Frame::default())))
+            .with_path(&self.path)
     }
 
     /// Replaces the torn tail at the position with the end mark.
@@ -225,6 +325,10 @@ impl Segment {
         (self.file.set_len(self.position.offset))
             .and_then(|()| self.file.sync_data())
             .with_path(&self.path)?;
-        self.append_frame(&Frame::default())
+        self.append_end_mark()
     }
+}
+
+fn is_zeroed(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
 }

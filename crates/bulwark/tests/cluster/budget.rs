@@ -481,8 +481,8 @@ async fn damaged_journal_restores_no_query() {
             .unwrap()
             .path();
         let mut bytes = fs::read(&path).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
+        // In the first charge's frame, which no slot has any more.
+        bytes[(260 << 10) + 200] ^= 1;
         fs::write(path, bytes).unwrap();
         cluster.spawn_process(agent).unwrap();
         let admin_url = cluster.get_process(agent).unwrap().admin_url;

@@ -1,6 +1,6 @@
 //! No fault of the files restores a query or silently loses an audit line, and a crash costs no query.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, ops::Range};
 
 use bulwark_journal::{Denial, request_loss_acceptance};
 
@@ -31,6 +31,71 @@ fn count_remaining_queries(agent: &mut TestAgent) -> [usize; 3] {
     })
 }
 
+/// Lists the indexes of `content`, apart from most of those that are over 32 bytes within a run of zeros.
+fn list_damage_indexes(content: &[u8]) -> impl Iterator<Item = usize> {
+    (0..content.len()).filter(|&index| {
+        let neighbors = &content[index.saturating_sub(32)..content.len().min(index + 33)];
+        index % 4096 == 0 || index + 1 == content.len() || neighbors.iter().any(|&byte| byte != 0)
+    })
+}
+
+/// A segment before and after the sync of one frame.
+struct FrameWrite {
+    /// Of the time before the write.
+    backup: Backup,
+    path: std::path::PathBuf,
+    old_content: Vec<u8>,
+    new_content: Vec<u8>,
+    /// The bytes from the first to the last changed one, in the slot and in the frame.
+    ranges: [Range<usize>; 2],
+}
+
+impl FrameWrite {
+    /// Charges a query of borrower 3 for `job`.
+    fn record(agent: &mut TestAgent, job: u32) -> Self {
+        const FIRST_FRAME_OFFSET: usize = 260 << 10;
+        let (backup, path) = (agent.create_backup(), agent.list_files("open").remove(0));
+        let old_content = fs::read(&path).unwrap();
+        agent.charge_query(build_query(3, job)).unwrap();
+        let new_content = fs::read(&path).unwrap();
+        assert_eq!(old_content.len(), new_content.len(), "the file has grown");
+        let areas = [0..FIRST_FRAME_OFFSET, FIRST_FRAME_OFFSET..new_content.len()];
+        let ranges = areas.map(|area| {
+            let mut indexes = area.filter(|&index| old_content[index] != new_content[index]);
+            indexes.next().unwrap()..indexes.next_back().unwrap() + 1
+        });
+        Self {
+            backup,
+            path,
+            old_content,
+            new_content,
+            ranges,
+        }
+    }
+
+    /// Leaves the segment with `content`, and the head from before the write.
+    fn cut_power(&self, agent: &mut TestAgent, content: &[u8]) {
+        agent.restore_backup(&self.backup);
+        fs::write(&self.path, content).unwrap();
+    }
+
+    /// Returns `new_content`, with each range written only up to `length` bytes or only after them.
+    fn list_torn_contents(&self, length: usize) -> [Vec<u8>; 3] {
+        let mut contents = [(); 3].map(|()| self.new_content.clone());
+        for Range { start, end } in self.ranges.clone() {
+            let middle = (start + length).min(end - 1);
+            contents[0][middle..end].copy_from_slice(&self.old_content[middle..end]);
+            contents[1][start..=middle].fill(0xaa);
+            contents[2][middle..end]
+                .iter_mut()
+                .for_each(|byte| *byte ^= 0xaa);
+        }
+        // The write has extended the file.
+        contents[2].truncate(self.ranges[1].start + length);
+        contents
+    }
+}
+
 #[test]
 fn no_damage_to_a_file_restores_a_query_or_silently_loses_a_line() {
     for is_closed in [true, false] {
@@ -47,7 +112,7 @@ fn no_damage_to_a_file_restores_a_query_or_silently_loses_a_line() {
                 content[index] ^= 1 << (index % 8);
                 content
             };
-            let variants = (0..content.len())
+            let variants = list_damage_indexes(content)
                 .flat_map(|index| [Some(flip_bit(index)), Some(content[..index].to_vec())]);
             for (index, variant) in variants.chain([None]).enumerate() {
                 agent.restore_backup(&backup);
@@ -76,33 +141,70 @@ fn no_damage_to_a_file_restores_a_query_or_silently_loses_a_line() {
 #[test]
 fn torn_tail_costs_no_query_and_is_no_gap() {
     let mut agent = start_with_history();
-    let backup = agent.create_backup();
-    let path = agent.list_files("open").remove(0);
-    let synced_length = fs::read(&path).unwrap().len();
-    agent.charge_query(build_query(3, 9)).unwrap();
-    let content = fs::read(&path).unwrap();
-    for length in synced_length..content.len() {
-        let mut without_start = content.clone();
-        without_start[synced_length..=length].fill(0xaa);
-        for torn in [content[..length].to_vec(), without_start] {
-            agent.restore_backup(&backup);
-            fs::write(&path, torn).unwrap();
-            assert_eq!(count_remaining_queries(&mut agent), [0, 0, 3]);
-            let (lines, gaps) = agent.export_lines();
-            assert_eq!((lines.len(), gaps), (9, Vec::new()));
-        }
+    let write = FrameWrite::record(&mut agent, 9);
+    for torn in (0..write.ranges[1].len()).flat_map(|length| write.list_torn_contents(length)) {
+        write.cut_power(&mut agent, &torn);
+        assert_eq!(count_remaining_queries(&mut agent), [0, 0, 3]);
+        let (lines, gaps) = agent.export_lines();
+        assert_eq!((lines.len(), gaps), (9, Vec::new()));
     }
 }
 
 #[test]
-fn damaged_frame_hides_no_other_line_and_stays_reported() {
+fn power_loss_and_damage_to_the_last_answered_frame_lose_nothing() {
     let mut agent = start_with_history();
+    let [write, next_write] = [8, 9].map(|job| FrameWrite::record(&mut agent, job));
+    let mut contents = Vec::new();
+    // The power can fail during the next write too.
+    let [torn_content, ..] = next_write.list_torn_contents(20);
+    for content in [&write.new_content, &torn_content] {
+        for range in write.ranges.clone() {
+            let (mut zeroed, mut flipped) = (content.clone(), content.clone());
+            flipped[range.end - 1] ^= 1;
+            zeroed[range].fill(0);
+            contents.extend([zeroed, flipped]);
+        }
+        contents.push(content[..write.ranges[1].start].to_vec());
+    }
+    for (index, content) in contents.iter().enumerate() {
+        write.cut_power(&mut agent, content);
+        assert_eq!(count_remaining_queries(&mut agent), [0, 0, 2], "{index}");
+        let (lines, gaps) = agent.export_lines();
+        assert_eq!((lines.len(), gaps), (9, Vec::new()), "{index}");
+    }
+}
+
+#[test]
+fn copy_of_the_last_frame_shows_a_truncation_that_the_head_does_not() {
+    let mut agent = start_with_history();
+    let [first, _, last] = [7, 8, 9].map(|job| FrameWrite::record(&mut agent, job));
+    first.cut_power(&mut agent, &last.new_content[..first.ranges[1].start]);
+    assert_eq!(count_remaining_queries(&mut agent), [0; 3]);
+    let (lines, gaps) = agent.export_lines();
+    assert_eq!((lines.len(), gaps.len()), (8, 1));
+}
+
+#[test]
+fn damage_to_a_last_frame_without_a_copy_is_a_gap() {
+    let mut agent = start_with_history();
+    let rows = Vec::from_iter((3..2000).map(|borrower| build_row(build_query(borrower, 9))));
+    agent.get_journal().append_rows(&rows).unwrap();
     agent.journal = None;
     let path = agent.list_files("open").remove(0);
     let mut content = fs::read(&path).unwrap();
-    let middle = content.len() / 2;
-    content[middle] ^= 1;
+    *content.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
     fs::write(path, content).unwrap();
+    assert_eq!(count_remaining_queries(&mut agent), [0; 3]);
+}
+
+#[test]
+fn damaged_frame_hides_no_other_line_and_stays_reported() {
+    let mut agent = TestAgent::start();
+    assert_eq!(agent.exhaust_budget(1), 3);
+    let [first, _, mut last] = [7, 8, 9].map(|job| FrameWrite::record(&mut agent, job));
+    agent.journal = None;
+    last.new_content[first.ranges[1].start + 50] ^= 1;
+    fs::write(last.path, last.new_content).unwrap();
     agent.restart();
     let (lines, gaps) = agent.export_lines();
     assert!(
