@@ -23,6 +23,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
+from dropped_connections import drop_connections
 from host_samples import SAMPLE_INTERVAL_SECONDS, read_counters, read_events, sample_host
 from throttle import throttle_host, throttle_processes
 
@@ -138,7 +139,7 @@ def list_signals(options: argparse.Namespace) -> list[tuple[int, signal.Signals,
 
 
 def observe_load(
-    options: argparse.Namespace, pids: dict[str, int], admin_ports: dict[str, int]
+    options: argparse.Namespace, pids: dict[str, int], admin_ports: dict[str, int], stack: ExitStack
 ) -> dict[str, Any]:
     """Injects the host's faults while the load lasts, and returns its samples."""
     signals = list_signals(options)
@@ -150,6 +151,8 @@ def observe_load(
                 if fault_second == second and re.fullmatch(pattern, name):
                     os.kill(pid, number)
                     sent_signals.append((second, number.name, name))
+        if second == options.drop_connections_at:
+            stack.enter_context(drop_connections([port - 1 for port in admin_ports.values()]))
         if second % SAMPLE_INTERVAL_SECONDS == 0:
             samples.append(sample_host(pids.values()))
         if second in (SAMPLE_INTERVAL_SECONDS, options.duration):
@@ -183,7 +186,7 @@ def run_host(options: argparse.Namespace) -> None:
                 stack.enter_context(throttle_host(*interval))
             throttled_names = filter(re.compile(options.throttled_processes).fullmatch, pids)
             stack.enter_context(throttle_processes([pids[n] for n in throttled_names], *interval))
-            result = observe_load(options, pids, admin_ports)
+            result = observe_load(options, pids, admin_ports, stack)
             time.sleep(max(0, interval[1] + options.drain_seconds - time.time()))
             result["exit_codes"] = {name: process.poll() for name, process in processes.items()}
             if load:
@@ -238,6 +241,12 @@ def main() -> None:
         action="append",
         default=[],
         help="SECOND/SIGNAL/PATTERN of process names, such as 30/KILL/worker:.*:0",
+    )
+    run.add_argument(
+        "--drop-connections-at",
+        type=int,
+        metavar="SECOND",
+        help="silently drop all connections between processes; needs root and nftables",
     )
     run.add_argument("--throttled-host", type=int, help="gets a third of its CPU time; needs root")
     run.add_argument(

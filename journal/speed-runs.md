@@ -6,3 +6,22 @@ Each series names the question that one 32-core machine could not answer, writte
 
 **Question.** What bounds one shard on separate machines: at the peak with a 20 ms round trip, under overload, with one agent machine held to a third of its CPU time, and with two agents for each bank?
 On one machine all roles share the same cores, so a starved agent cannot be told from a starved worker, and there is no tunnel.
+
+100 one-core workers, five four-core replicas and six four-core agent machines, AMD EPYC without AVX-512. One run each. "Before" is d3378ab4, which has the bug fixes since 28eb9ef9 and no speed work, without link-time optimization.
+
+| Load | 28eb9ef9 | Before |
+|---|---|---|
+| 3,500/s offered for 20 s at 2 ms: goodput, and that from second 7 on | 1,679 and 1,825/s | 1,567 and 1,787/s |
+| The same, with one agent machine held to a third | 1,259 and 1,619/s | 704 and 945/s, with the `timeline` log |
+| 500/s at 20 ms: on time, p50 / p99 | 95.5%, 265 / 1,095 ms | All, 248 / 698 ms |
+| CPU-ms for a check in the agents at 500/s | 10.7 | 14.4 |
+| The same load with two agents for each bank | | 90.6%, 335 / 1,501 ms |
+| 1,000/s at 20 ms with the shipped query budget | | 88.5%: 5.1% had spent their budget, and 6.4% got 429 in the first 4 s |
+
+- **Triple generation bounded the capacity**, and the stock fell to 20% in 7 s. A worker's core computed for 15% of the time, and spent 5% in the kernel and 42% in the tunnel.
+  The other 30 to 45% were idle or withheld at every member of every group, so the generation's pipeline was not full.
+- **A cold shard took 5 s to reach that capacity**, and 12 s beside the throttled machine, with the workers 59% idle.
+- **At 500/s, 125 batches of four rows a second kept the agent machines 80% busy.** The bug fixes had added a third to an agent's cost.
+- The 248 ms were 26 to and from the leader, 5 in its queue, 45 of collection, 113 from lease to signature and 51 for the result's two commits.
+
+The series took 24 core-hours.
