@@ -19,7 +19,7 @@ use bulwark_messages::{
     worker_keys::ShardConfiguration,
 };
 use bulwark_node::log_limit::LogLimit;
-use bulwark_transport::{LedgerClient, Network};
+use bulwark_transport::{Channel, LedgerClient, Network};
 use bulwark_types::{
     book::{BookReport, BookStatus},
     hold_table::{HoldPage, HoldSync},
@@ -160,6 +160,9 @@ impl Ledger {
         data_directory: &Path,
         key_set: Arc<KeySet>,
     ) -> Self {
+        // The tasks of both run on the thread that reads the responses.
+        let runtime = network.get_runtime(Channel::Ledger);
+        let _context = runtime.enter();
         let client = LedgerClient::new(network.clone(), shard);
         let witness = Witness::open(&client, shard, data_directory, REQUEST_TIMEOUT);
         Self {

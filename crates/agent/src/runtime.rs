@@ -17,7 +17,7 @@ use bulwark_types::{
     ids::{NodeId, ShardId},
     topology::Topology,
 };
-use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::timeout};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
@@ -149,12 +149,10 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         update_readiness,
     ));
     tracing::info!(agent = %agent.id, address = %config.http_address, "serving the HTTP API");
-    let (api_runtime, shutdown) = (
-        context.api_runtime.unwrap_or_else(Handle::current),
-        agent.shutdown.clone(),
-    );
-    AbortOnDropHandle::new(api_runtime.spawn(async move { server.serve(router, &shutdown).await }))
-        .await?;
+    let (runtimes, shutdown) = (context.api_runtimes, agent.shutdown.clone());
+    let listener_runtime = runtimes[0].clone();
+    let serve = async move { server.serve(router, &runtimes, &shutdown).await };
+    AbortOnDropHandle::new(listener_runtime.spawn(serve)).await?;
     let early_result = timeout(LAST_CONTRIBUTIONS_TIMEOUT, &mut dispatchers).await;
     stop_serving.cancel();
     agent_server.await?;
@@ -195,10 +193,10 @@ impl ShardTasks {
         others.spawn(async move { poller.shards[&id].poll_directory(on_directory).await });
         others.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));
         if let Some(webhook) = webhook {
-            let agent = agent.clone();
-            tasks.dispatcher.spawn(async move {
-                deliver_callbacks(&agent, &agent.shards[&id], &webhook).await;
-            });
+            let (runtime, agent) = (agent.network.get_runtime(Channel::Ledger), agent.clone());
+            let dispatch =
+                async move { deliver_callbacks(&agent, &agent.shards[&id], &webhook).await };
+            tasks.dispatcher.spawn_on(dispatch, &runtime);
         }
         tasks
     }

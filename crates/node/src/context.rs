@@ -52,9 +52,8 @@ pub struct NodeContext {
     pub readiness: Readiness,
     /// Cancelled on SIGINT or SIGTERM. The role then finishes its work and returns.
     pub shutdown: CancellationToken,
-    /// The threads for an agent's HTTP API, unless the process has only one. Its clients choose their
-    /// rate, and every bank's checks wait for the contributions on the other threads.
-    pub api_runtime: Option<Handle>,
+    /// One for each thread of an agent's HTTP API. Not empty.
+    pub api_runtimes: Vec<Handle>,
 }
 
 impl NodeContext {
@@ -120,7 +119,7 @@ impl NodeContext {
             inbox,
             readiness,
             shutdown: CancellationToken::new(),
-            api_runtime: None,
+            api_runtimes: vec![Handle::current()],
         })
     }
 }

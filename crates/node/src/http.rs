@@ -17,6 +17,7 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
@@ -34,19 +35,22 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Serves `router` without TLS to the few clients of an admin server or a dashboard. Never returns.
 pub async fn serve_status_routes(listener: TcpListener, router: Router) {
     let acceptor = Acceptor::new(listener, STATUS_CONNECTION_LIMIT);
-    serve_routes(acceptor, None, router, std::future::pending()).await;
+    let runtimes = [Handle::current()];
+    serve_routes(acceptor, None, router, &runtimes, std::future::pending()).await;
 }
 
 /// Serves `router` until `shutdown` completes, then lets the requests in progress finish.
+/// The connections go to each of `runtimes` in turn.
 pub async fn serve_routes(
     mut acceptor: Acceptor,
     tls: Option<TlsAcceptor>,
     router: Router,
+    runtimes: &[Handle],
     shutdown: impl Future<Output = ()>,
 ) {
     let graceful = GracefulShutdown::new();
     let accept_connections = async {
-        loop {
+        for runtime in runtimes.iter().cycle() {
             let (stream, slot) = acceptor.accept_connection().await;
             let connection = Connection {
                 router: router.clone(),
@@ -54,7 +58,7 @@ pub async fn serve_routes(
                 slot: slot.clone(),
             };
             let task = connection.serve_stream(stream, tls.clone());
-            tokio::spawn(async move {
+            runtime.spawn(async move {
                 if let Some(Err(error)) = slot.run_until_evicted(task).await {
                     tracing::debug!(%error, "HTTP connection failed");
                 }
@@ -85,6 +89,8 @@ struct Connection {
 
 impl Connection {
     async fn serve_stream(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> anyhow::Result<()> {
+        // The socket leaves the I/O driver of the listener's runtime.
+        let stream = TcpStream::from_std(stream.into_std()?)?;
         configure_stream(&stream, IDLE_TIMEOUT)?;
         match tls {
             Some(tls) => {

@@ -3,6 +3,7 @@
 
 mod admin;
 pub mod agent_config;
+mod agent_threads;
 mod config_file;
 mod context;
 mod data_directory;
@@ -22,6 +23,7 @@ mod reload;
 mod testing;
 mod toml_file;
 
+pub use agent_threads::AGENT_THREAD_COUNT_VARIABLE;
 pub use config_file::{AgentTable, ConfigFile};
 pub use context::{NodeContext, bind_listener, check_installed_files};
 pub use data_directory::create_data_directory;
@@ -30,7 +32,7 @@ pub use database_files::check_database_files;
 pub use http::{serve_routes, serve_status_routes};
 pub use identity::export_certificate_expiry;
 pub use pem_files::{read_certificates, read_private_key, read_trusted_certificates};
-pub use process::{AGENT_THREAD_COUNT_VARIABLE, run_node};
+pub use process::run_node;
 pub use readiness::{FaultReport, Readiness};
 pub use records::load_records;
 pub use reload::{load_topology, reload_on_change};

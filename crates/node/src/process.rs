@@ -1,25 +1,22 @@
 //! The life of a process: logs, runtime, signals and shutdown.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bulwark_types::{ids::NodeId, wire::WIRE_VERSION};
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::Builder,
     signal::unix::{SignalKind, signal},
 };
 
 use crate::{
     ConfigFile, NodeContext, admin,
+    agent_threads::AgentThreads,
     context::bind_listener,
     logger::Logger,
     records::{exchange_records_forever, store_record},
 };
 
-/// The environment variable that overrides an agent's thread count.
-pub const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
-/// Further threads cost CPU time, but keep refusals fast during a burst. See `journal/agent-cpu.md`.
-const MAX_DEFAULT_AGENT_THREAD_COUNT: usize = 4;
 /// How long a role may take to return after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -30,54 +27,22 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     let logger = Logger::install()?;
-    let thread_count = count_threads(file.config.node)?;
-    let runtime = build_runtime(thread_count)?;
-    let api_runtime = (thread_count > 1).then(|| build_api_runtime(thread_count));
-    let api_runtime = api_runtime.transpose()?;
-    let result = runtime.block_on(supervise_role(file, &logger, |context| {
-        run_role(NodeContext {
-            api_runtime: api_runtime.as_ref().map(|runtime| runtime.handle().clone()),
-            ..context
-        })
+    // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let agent_threads = match file.config.node {
+        NodeId::Agent(_) => AgentThreads::start()?,
+        _ => AgentThreads::default(),
+    };
+    let result = runtime.block_on(supervise_role(file, &logger, |mut context| {
+        agent_threads.configure_context(&mut context);
+        run_role(context)
     }));
-    if let Some(runtime) = api_runtime {
-        runtime.shutdown_background();
-    }
+    drop(agent_threads);
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
 }
 
-fn count_threads(node: NodeId) -> Result<usize> {
-    Ok(match (node, std::env::var(AGENT_THREAD_COUNT_VARIABLE)) {
-        (NodeId::Agent(_), Ok(text)) => {
-            (text.parse().map(NonZeroUsize::get)).with_context(|| {
-                format!("{AGENT_THREAD_COUNT_VARIABLE} is {text:?}, expected a positive integer")
-            })?
-        }
-        (NodeId::Agent(_), Err(_)) => {
-            (std::thread::available_parallelism()?.get()).min(MAX_DEFAULT_AGENT_THREAD_COUNT)
-        }
-        // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
-        _ => 1,
-    })
-}
-
-fn build_runtime(thread_count: usize) -> std::io::Result<Runtime> {
-    let mut builder = match thread_count {
-        1 => Builder::new_current_thread(),
-        _ => Builder::new_multi_thread(),
-    };
-    builder.worker_threads(thread_count).enable_all().build()
-}
-
-fn build_api_runtime(thread_count: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("api")
-        .enable_all()
-        .build()
-}
-
+/// No task runs before `run_role` has been called.
 async fn supervise_role<F>(
     file: ConfigFile,
     logger: &Logger,

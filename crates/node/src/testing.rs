@@ -47,7 +47,7 @@ impl NodeContext {
             inbox,
             readiness: Readiness::default(),
             shutdown: CancellationToken::new(),
-            api_runtime: None,
+            api_runtimes: vec![tokio::runtime::Handle::current()],
         }
     }
 }

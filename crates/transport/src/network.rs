@@ -98,9 +98,18 @@ impl Network {
 
     /// Makes `runtime` serve the connections that peers open on `channel`, and returns the inbox of
     /// their frames. A peer that has connected before this call keeps the first inbox.
-    /// For [`Channel::Batch`], `runtime` also serves the links that this process opens afterwards.
+    /// `runtime` also serves the links of `channel` that this process opens afterwards.
     pub fn route_channel(&self, channel: Channel, runtime: Handle) -> Inbox {
         self.0.server.add_route(channel, runtime)
+    }
+
+    /// Returns the runtime that serves new links of `channel`.
+    pub fn get_runtime(&self, channel: Channel) -> Handle {
+        let routes = self.0.server.routes.lock();
+        (routes
+            .get(&channel)
+            .map_or(&self.0.runtime, |(runtime, _)| runtime))
+        .clone()
     }
 
     /// Returns a future that ends when the first connection attempt on `channel` to each allowed peer
@@ -276,9 +285,7 @@ impl Network {
         let (link, _) = links.entry((to, channel)).or_insert_with(|| {
             let link = Link::new(channel, channel.get_max_request_length());
             let (server, task_link) = (shared.server.clone(), link.clone());
-            let route = shared.server.routes.lock().get(&channel).cloned();
-            let task = (route.filter(|_| channel == Channel::Batch))
-                .map_or_else(|| shared.runtime.clone(), |(runtime, _)| runtime)
+            let task = (self.get_runtime(channel))
                 .spawn(async move { run_link(&server, to, channel, &task_link).await });
             (link, task.abort_handle())
         });

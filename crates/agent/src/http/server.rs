@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use axum::Router;
 use bulwark_node::{Readiness, bind_listener, serve_routes};
 use bulwark_transport::acceptor::{Acceptor, ConnectionLimit};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Handle};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
@@ -41,9 +41,9 @@ impl Server {
         })
     }
 
-    /// Serves `router` until `shutdown`, then lets the requests in progress finish.
-    pub async fn serve(self, router: Router, shutdown: &CancellationToken) {
+    /// Serves `router` on `runtimes` until `shutdown`, then lets the requests in progress finish.
+    pub async fn serve(self, router: Router, runtimes: &[Handle], shutdown: &CancellationToken) {
         let acceptor = Acceptor::new(self.listener, CONNECTION_LIMIT);
-        serve_routes(acceptor, self.tls, router, shutdown.cancelled()).await;
+        serve_routes(acceptor, self.tls, router, runtimes, shutdown.cancelled()).await;
     }
 }

@@ -157,7 +157,7 @@ impl TestWorld {
         let text = toml::Table::from_iter([("agent".into(), table.clone().into())]).to_string();
         context.config_text = tokio::sync::watch::channel(text.into()).1;
         context.agent_table = Some(table);
-        context.api_runtime = Some(API_RUNTIME.handle().clone());
+        context.api_runtimes = vec![API_RUNTIME.handle().clone()];
         let readiness = context.readiness.clone();
         let started_at = Instant::now();
         let (sender, ledger_calls) = mpsc::unbounded_channel();

@@ -65,7 +65,7 @@ impl Member {
             inbox,
             readiness: readiness.clone(),
             shutdown: Default::default(),
-            api_runtime: None,
+            api_runtimes: vec![tokio::runtime::Handle::current()],
         };
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new()
