@@ -18,6 +18,8 @@ use zeroize::Zeroizing;
 use super::BorrowerHasher;
 use crate::former_format::FormerFormat;
 
+type Text = Zeroizing<String>;
+
 impl BorrowerHasher {
     /// Derives the keys of the queries of `submitter` about `borrower_id`, which the hasher's schemes have parsed.
     pub fn derive_budget_keys(
@@ -28,18 +30,15 @@ impl BorrowerHasher {
     ) -> BudgetKeys {
         let schemes = &self.schemes;
         let build_key = |text: &str| build_bucket_key(submitter, self.derive_digest(text));
+        let build_keys = |texts: &[Text]| texts.iter().map(|text| build_key(text)).collect();
         let (key_text, submitted) = (borrower_id.as_key_text(), borrower_id.as_submitted());
-        let reduced_text = reduce_key_text(key_text);
+        let spellings = schemes.list_spellings(borrower_id);
         let reduced_fields = reduce_field_text(borrower_id.as_field_text());
         let audited = canonicalize_id(submitted).expect("the ID has been parsed");
+        let mut inherited_texts = list_inherited_texts(key_text, &spellings, schemes);
         // Of the key text of another borrower, only the queries that an earlier release has counted matter.
-        let (foreign_texts, inherited_texts): (Vec<_>, Vec<_>) =
-            (list_inherited_texts(borrower_id, schemes).into_iter())
-                .filter(|text| **text != key_text)
-                .partition(|text| {
-                    schemes.is_declared()
-                        && schemes.parse_cell_with(text, |_, other| other == **text) == Ok(true)
-                });
+        let foreign_texts =
+            Vec::from_iter(inherited_texts.extract_if(.., |text| schemes.is_key_text(text)));
         // Release a3fc69a counted each submitted text on its own.
         let uppercase_text = Zeroizing::new(key_text.to_uppercase());
         let spelled_texts = ([submitted, &audited, &uppercase_text].into_iter())
@@ -47,61 +46,75 @@ impl BorrowerHasher {
             .filter(|&text| {
                 text != key_text && inherited_texts.iter().all(|other| **other != text)
             });
+        let former_texts = former_format.map_or(Vec::new(), |former| {
+            former.list_former_keys(borrower_id, &reduce_key_text(key_text), schemes)
+        });
+        let declared_spellings = if schemes.is_declared() {
+            &spellings[..]
+        } else {
+            &[]
+        };
         BudgetKeys {
             key: build_key(key_text),
-            inherited_keys: (inherited_texts.iter().map(|text| text.as_str()).unique())
-                .map(build_key)
-                .collect(),
-            spelled_keys: spelled_texts.unique().map(build_key).collect(),
-            former_keys: (former_format.iter())
-                .flat_map(|former| former.list_former_keys(borrower_id, &reduced_text, schemes))
-                .map(|text| build_key(&text))
-                .collect(),
+            inherited_keys: build_keys(&inherited_texts),
+            spelled_keys: collect_distinct(spelled_texts.map(build_key)),
+            former_keys: build_keys(&former_texts),
             reduced_key: build_key(&reduced_fields),
-            former_reduced_keys: (list_former_reduced_texts(borrower_id, schemes).iter())
-                .map(|text| text.as_str())
-                .filter(|&text| text != *reduced_fields)
-                .unique()
-                .map(build_key)
-                .collect(),
+            former_reduced_keys: build_keys(&list_former_reduced_texts(
+                borrower_id.as_field_text(),
+                &reduced_fields,
+                declared_spellings,
+            )),
             format_hash: self.format_hash,
             grid_multiplier: None,
         }
     }
 }
 
-/// Lists the key texts that the borrower had under fewer templates, and as a free-form ID.
-fn list_inherited_texts(borrower_id: &BorrowerId, schemes: &IdSchemes) -> Vec<Zeroizing<String>> {
-    let spellings = schemes.list_spellings(borrower_id);
-    let free_form_texts = spellings.iter().flat_map(|spelling| {
-        [
-            IdSchemes::default().parse_cell_with(spelling, |_, text| text.to_owned()),
-            // Release 1cbca2c kept thousands separators.
-            canonicalize_id(spelling).and_then(|text| build_free_form_key_text(&text)),
-        ]
+/// Keeps the first of equal `items`. They are too few for a hash set.
+fn collect_distinct<T: PartialEq>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut distinct_items = Vec::new();
+    items.for_each(|item| {
+        if !distinct_items.contains(&item) {
+            distinct_items.push(item);
+        }
     });
-    (spellings.iter().filter(|_| schemes.is_declared()).cloned())
-        .chain(free_form_texts.flatten().map(Zeroizing::new))
-        .collect()
+    distinct_items
 }
 
-/// Lists the reduced texts that the borrower had in an earlier release, and while a literal was a field or
-/// its prefix of letters was a literal. In a free-form ID, every character is a field.
-fn list_former_reduced_texts(
-    borrower_id: &BorrowerId,
-    schemes: &IdSchemes,
-) -> Vec<Zeroizing<String>> {
-    let fields = borrower_id.as_field_text();
-    let spellings = match schemes.is_declared() {
-        true => schemes.list_spellings(borrower_id),
-        false => Vec::new(),
+/// Lists the other key texts that the borrower with `key_text` and `spellings` had under fewer templates, and as a
+/// free-form ID.
+fn list_inherited_texts(key_text: &str, spellings: &[Text], schemes: &IdSchemes) -> Vec<Text> {
+    let mut texts = Vec::<Text>::new();
+    let mut add_text = |text: &str| {
+        if text != key_text && texts.iter().all(|other| **other != text) {
+            texts.push(text.to_owned().into());
+        }
     };
+    if schemes.is_declared() {
+        spellings.iter().for_each(|spelling| add_text(spelling));
+    }
+    for spelling in spellings {
+        (IdSchemes::default().parse_cell_with(spelling, |_, text| add_text(text))).ok();
+        // Release 1cbca2c kept thousands separators.
+        if let Ok(text) = canonicalize_id(spelling).and_then(|text| build_free_form_key_text(&text))
+        {
+            add_text(&Zeroizing::new(text));
+        }
+    }
+    texts
+}
+
+/// Lists the other reduced texts than `reduced_fields` that the borrower had in an earlier release, and while a
+/// literal was a field or its prefix of letters was a literal. In a free-form ID, every character is a field.
+fn list_former_reduced_texts(fields: &str, reduced_fields: &str, spellings: &[Text]) -> Vec<Text> {
     let number = fields.trim_start_matches(char::is_alphabetic);
-    (spellings.iter().map(|text| text.as_str()))
-        .chain([fields, number])
-        .filter(|text| !text.is_empty())
-        .flat_map(|text| [reduce_key_text(text), reduce_field_text(text)])
-        .collect()
+    let texts = (spellings.iter().map(|text| text.as_str())).chain([fields, number]);
+    collect_distinct(
+        (texts.dedup().filter(|text| !text.is_empty()))
+            .flat_map(|text| [reduce_key_text(text), reduce_field_text(text)])
+            .filter(|text| **text != reduced_fields),
+    )
 }
 
 #[cfg(test)]
@@ -137,7 +150,9 @@ mod tests {
             (&[], "15.480.014-K", "15-480-014k"),
         ] {
             let schemes = IdSchemes::from_templates(templates).unwrap_or_default();
-            let texts = list_inherited_texts(&schemes.parse_request(submitted).unwrap(), &schemes);
+            let id = schemes.parse_request(submitted).unwrap();
+            let texts =
+                list_inherited_texts(id.as_key_text(), &schemes.list_spellings(&id), &schemes);
             assert!(
                 texts.iter().any(|text| **text == former_text),
                 "{former_text}"

@@ -69,6 +69,8 @@ struct Scheme {
     /// The template without any literal.
     fields: Template,
     check_digit: Option<CheckDigit>,
+    /// Whether optional zeros can follow another digit.
+    has_inner_padding: bool,
 }
 
 impl Scheme {
@@ -88,6 +90,7 @@ impl Scheme {
         match (templates.iter()).find(|(_, other)| other.list_fields().ne(&fields.0)) {
             Some((other, _)) => Err(SchemeError::DifferentFields(text.clone(), other.clone())),
             None => Ok(Self {
+                has_inner_padding: (templates.iter()).any(|(_, other)| other.has_inner_padding()),
                 templates,
                 fields,
                 check_digit: declaration.check_digit,
@@ -234,15 +237,12 @@ impl Matcher {
         let mut index = 0;
         while let Some(spelling) = spellings
             .get(index)
-            .filter(|_| index < MAX_PADDED_COUNT)
+            .filter(|_| scheme.has_inner_padding && index < MAX_PADDED_COUNT)
             .cloned()
         {
             let number_start = spelling.find(|character| ('1'..='9').contains(&character));
             let offsets = (spelling.match_indices(|character: char| character.is_ascii_digit()))
-                .filter(|&(offset, _)| {
-                    !mask.digit_counts.is_empty()
-                        && number_start.is_some_and(|start| offset > start)
-                });
+                .filter(|&(offset, _)| number_start.is_some_and(|start| offset > start));
             for (offset, _) in offsets {
                 let padded = [&spelling[..offset], &spelling[offset..]].join("0");
                 if self.find_mask(&padded, &mut buffer).is_some()

@@ -156,6 +156,14 @@ impl IdSchemes {
         }
     }
 
+    /// Returns whether schemes are declared, and `text` is the key text of a borrower.
+    pub fn is_key_text(&self, text: &str) -> bool {
+        let mut key_text = IdText::new();
+        (self.get_matcher()).is_some_and(|matcher| {
+            matcher.match_text(text, &mut key_text).is_ok() && *key_text == *text
+        })
+    }
+
     /// Returns the key of `id`, which other schemes may have parsed, unless these can read it as another
     /// borrower. See [`IdReading`](super::IdReading).
     pub fn find_key(&self, id: &BorrowerId) -> Option<BorrowerKey> {

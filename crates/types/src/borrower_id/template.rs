@@ -141,6 +141,17 @@ impl Template {
         (self.0.iter()).filter(|element| !matches!(element, Element::Literal(_)))
     }
 
+    /// Returns whether an [`Element::OptionalDigits`] follows an element that can be a digit.
+    pub fn has_inner_padding(&self) -> bool {
+        let can_be_digit = |element: &&Element| match element {
+            Element::Literal(character) => character.is_ascii_digit(),
+            Element::Field(set) => set.find_common(&CharacterSet::DIGITS).is_some(),
+            Element::OptionalDigits { .. } => true,
+        };
+        (self.0.iter().filter(can_be_digit).skip(1))
+            .any(|element| matches!(element, Element::OptionalDigits { .. }))
+    }
+
     /// Lists the masks, each as the length of every [`Element::OptionalDigits`], from the shortest.
     pub fn list_masks(&self) -> impl Iterator<Item = Vec<usize>> {
         let lengths = self.0.iter().filter_map(|element| match element {
