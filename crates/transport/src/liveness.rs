@@ -31,6 +31,8 @@ struct Connection {
     link: Arc<Link>,
     is_client: bool,
     is_stalled: bool,
+    /// The peer has acknowledged the frames that the session took before this time, so they cannot stall.
+    acknowledged_at: Option<Instant>,
     close_signal: Arc<Notify>,
 }
 
@@ -44,11 +46,18 @@ impl Connection {
 
     /// Returns whether the connection has just stalled.
     fn update_stall(&mut self, read_state: &TcpStateReader) -> bool {
-        let is_stalled = (self.is_stalled
-            || self.link.measure_write_age() < ACKNOWLEDGEMENT_TIMEOUT)
-            && read_state(self.socket).map_or(self.is_stalled, |state| {
-                state.timeout_count >= STALL_TIMEOUT_COUNT
-            });
+        let (now, age) = (Instant::now(), self.link.measure_write_age());
+        let is_acknowledged = self.acknowledged_at.is_some_and(|time| now - time < age);
+        if !self.is_stalled && (is_acknowledged || age >= ACKNOWLEDGEMENT_TIMEOUT) {
+            return false;
+        }
+        let Ok(state) = read_state(self.socket) else {
+            return false;
+        };
+        // Frames that a session has just taken may not have reached the socket.
+        let is_drained = state.pending_length == 0 && state.timeout_count == 0;
+        self.acknowledged_at = is_drained.then(|| now - CHECK_INTERVAL);
+        let is_stalled = state.timeout_count >= STALL_TIMEOUT_COUNT;
         let has_changed = std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled;
         if has_changed {
             self.link.set_failing(is_stalled);
@@ -96,6 +105,7 @@ impl StallMonitor {
             link,
             is_client,
             is_stalled: false,
+            acknowledged_at: None,
             close_signal: close_signal.clone(),
         };
         let mut connections = self.connections.lock();
