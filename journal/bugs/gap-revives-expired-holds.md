@@ -11,6 +11,19 @@ Counting the time since a backup as elapsed was rejected: wrong clocks at the re
 
 **Tests.** `an_extrapolation_ends_while_the_shard_is_silent`, `a_restored_clock_undoes_no_counted_time`, `an_extrapolation_across_a_step_counts_once`. They test new functions, so they were not run without the fix. Both of the tester's scripts pass.
 
-**Open.** The merged clock is only in memory, so an agent that restarts takes the shard's gaps whole. One that starts during a stop judges that shard's claims by the other shards' clocks. A complete fix stores the clocks in the file of holds, and exchanges them between siblings.
+## After a restart of the agent too
 
-**Cost.** Holds end late while an agent is cut from their shard, until it is reachable again.
+**Cause.** The merged clock was only in memory, and an agent that started during a stop judged that shard's claims by the other shards' clocks.
+
+**Fix.** The keeper now merges the clocks, stores them in each frame of its file, and fetches its siblings' after a join. It also keeps a retired shard's last clock, since the heir's gaps revived holds in the same way.
+Format version 2 of the file was not yet released, so it gained the field.
+
+Stored clocks alone leave the wrong approval: a file can be lost or a second old, and an agent that is cut from the shard lags its sibling. So a funding needs the claim to be unexpired by the replicas' wall clocks, which bound what any agent has counted.
+A state `Expired` in each claim was rejected: it is removed a minute later, and a restored shard then returns the claim.
+
+**Tests.** `holds/expiries.rs`. All of them failed with the former clocks and the former test of a funding. On processes, a restore of the shard with a restart of every agent gave 200 for the funding before the fix, and 404 after it.
+
+**Open.** A hold still counts again if no file has its expiry. No process can tell that gap from a step of the clocks, in which the hold must count. Storing the clock ahead of time would cover a crash, and end holds early.
+
+**Cost.** Holds end late while an agent is cut from their shard, until it is reachable again. A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.
+An agent writes its file once a second while it stores an expired claim.

@@ -7,13 +7,14 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_holds::{BookedLoans, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT};
+use bulwark_holds::{
+    BookedLoans, ClockReading, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT,
+};
 use bulwark_messages::{agent_api::AgentRequest, document::JobDocument};
 use bulwark_positions::{FundedLoan, LookupRequest};
 use bulwark_storage::replace_private_file;
 use bulwark_transport::Channel;
 use bulwark_types::{
-    expiry_clock::ExpiryClock,
     hold_table::{HoldPage, HoldSync},
     ids::{AgentId, JobId, NodeId, ShardId},
     keys::RootSecret,
@@ -129,7 +130,7 @@ impl Host for Agent {
         self.shards.get(shard).ok()?.get_ledger_time()
     }
 
-    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock> {
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading> {
         self.shards.get(shard).ok()?.get_expiry_clock()
     }
 

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use bulwark_holds::ClockReading;
 use bulwark_messages::{
     heartbeat::SubmissionCounts,
     ledger_api::{Directory, GroupStatus},
@@ -69,9 +70,13 @@ pub struct ShardView {
 
 impl ShardView {
     /// Returns the expiry clock at present. It stops once a directory is overdue by `REFRESH_INTERVAL`.
-    fn extrapolate_expiry_clock(&self) -> ExpiryClock {
+    fn extrapolate_expiry_clock(&self) -> ClockReading {
         let max_advance_ms = 2 * REFRESH_INTERVAL.as_millis() as u64;
-        (self.expiry_clock).extrapolate_to(self.clock.get_time_at(Instant::now()), max_advance_ms)
+        let time = self.clock.get_time_at(Instant::now());
+        ClockReading {
+            clock: self.expiry_clock.clone(),
+            extrapolated_time: self.expiry_clock.extrapolate_to(time, max_advance_ms).time,
+        }
     }
 
     /// Returns whether `clock` may lag, since the monotonic clock stops while the host is suspended.
@@ -196,11 +201,7 @@ impl Shard {
         let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
         // The leader logs the record that a request names before it answers.
         let logged_slot_revision = self.records.get_record().slots.get_revision();
-        let (mut directory, clock) = self.fetch_directory().await?;
-        if let Some(previous) = self.get_newest_view() {
-            let extrapolated_time = previous.extrapolate_expiry_clock().time;
-            (directory.expiry_clock).merge_previous(&previous.expiry_clock, extrapolated_time);
-        }
+        let (directory, clock) = self.fetch_directory().await?;
         let configuration = self.fetch_configuration().await?;
         let mut groups = directory.groups;
         let keys = groups
@@ -283,7 +284,7 @@ impl Shard {
     }
 
     /// Like [`Self::get_ledger_time`], for the expiry of holds. Only the monotonic clock advances it between two directories.
-    pub fn get_expiry_clock(&self) -> Option<ExpiryClock> {
+    pub fn get_expiry_clock(&self) -> Option<ClockReading> {
         (self.view.borrow().as_ref()).map(|view| view.extrapolate_expiry_clock())
     }
 

@@ -17,6 +17,7 @@ use crate::{
     claim::{Claim, ClaimId, ClaimState, Hold},
     expiry::ExpiryClocks,
     held_claims::{FundedLoan, HeldClaims, RowClaim},
+    timing::REMOVAL_DELAY_MS,
 };
 
 fn set_presence<T: Ord>(set: &mut BTreeSet<T>, value: T, is_present: bool) {
@@ -111,6 +112,11 @@ impl ClaimStore {
         while let Some(&(_, id)) = self.removal_times.first().filter(|entry| entry.0 < time) {
             self.remove_claim(id);
         }
+    }
+
+    /// Returns whether a stored claim can have expired at ledger time `time`.
+    pub fn has_expired_claim(&self, time: Timestamp) -> bool {
+        (self.removal_times.first()).is_some_and(|entry| entry.0 < time.add_ms(REMOVAL_DELAY_MS))
     }
 
     pub fn is_published(&self, id: ClaimId) -> bool {

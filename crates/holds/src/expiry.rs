@@ -1,29 +1,115 @@
 //! When claims expire.
 //!
-//! Invariant: a claim counts until its time to live has elapsed, whatever steps the replicas' clocks make.
+//! Invariant: a claim counts until its time to live has elapsed, whatever steps the replicas' clocks make. Time that an
+//! agent has counted stays counted, whatever gap a shard reports later.
 
 use std::collections::BTreeMap;
 
 use bulwark_types::{TIMEOUT_RANGE_MS, expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::claim::Claim;
 
-/// The clock of each shard that has answered, at one instant.
-pub(crate) struct ExpiryClocks(pub BTreeMap<ShardId, ExpiryClock>);
+/// A shard's expiry clock, as an agent has advanced it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// As the shard has last reported it.
+    pub clock: ExpiryClock,
+    /// The agent's monotonic clock has measured the interval from `clock.time` to this.
+    pub extrapolated_time: Timestamp,
+}
+
+impl ClockReading {
+    fn close_gaps(mut self, previous: &Self) -> Self {
+        (self.clock).merge_previous(&previous.clock, previous.extrapolated_time);
+        self
+    }
+
+    fn build_clock(&self) -> ExpiryClock {
+        ExpiryClock {
+            time: self.extrapolated_time,
+            ..self.clock.clone()
+        }
+    }
+}
+
+/// The time of each shard that this agent or a sibling has counted. The file has it too.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct CountedClocks(BTreeMap<ShardId, ClockReading>);
+
+impl CountedClocks {
+    /// Takes the time of `reading` even if that is earlier, since a recovery can undo a step of the clocks.
+    pub fn record_reading(&mut self, shard: ShardId, mut reading: ClockReading) {
+        if let Some(previous) = self.0.get(&shard) {
+            reading = reading.close_gaps(previous);
+        }
+        self.0.insert(shard, reading);
+    }
+
+    /// Adds the time that a sibling has counted.
+    pub fn merge_clocks(&mut self, other: Self) {
+        for (shard, mut reading) in other.0 {
+            if let Some(known) = self.0.get_mut(&shard)
+                && known.extrapolated_time > reading.extrapolated_time
+            {
+                std::mem::swap(known, &mut reading);
+            }
+            self.record_reading(shard, reading);
+        }
+    }
+
+    /// Returns the clocks at their last readings. `is_current` accepts the shards that are not retired.
+    pub fn build_clocks(&self, is_current: impl Fn(ShardId) -> bool) -> ExpiryClocks {
+        let (current, retired) = (self.0.iter())
+            .map(|(&shard, reading)| (shard, reading.build_clock()))
+            .partition(|&(shard, _)| is_current(shard));
+        ExpiryClocks { current, retired }
+    }
+}
+
+/// The clock of each shard that has ever answered, at one instant.
+pub(crate) struct ExpiryClocks {
+    current: BTreeMap<ShardId, ExpiryClock>,
+    retired: BTreeMap<ShardId, ExpiryClock>,
+}
 
 impl ExpiryClocks {
     /// Returns clocks that show `time` for every claim.
     pub fn from_time(time: Timestamp) -> Self {
-        Self([(ShardId(0), ExpiryClock::new(time))].into())
+        Self {
+            current: [(ShardId(0), ExpiryClock::new(time))].into(),
+            retired: BTreeMap::new(),
+        }
     }
 
     /// Returns the time to compare with the `expires_at` of `claim`, which is in the time of its own shard.
     pub fn get_time(&self, claim: &Claim) -> Timestamp {
         let start = (claim.deadline).subtract_ms((*TIMEOUT_RANGE_MS.end()).into());
-        match self.0.get(&claim.shard) {
-            Some(clock) => clock.get_time_since(start),
-            None => self.find_earliest(|clock| clock.get_foreign_time_since(start)),
+        if let Some(clock) = self.current.get(&claim.shard) {
+            return clock.get_time_since(start);
         }
+        let last_time = (self.retired.get(&claim.shard)).map(|clock| clock.get_time_since(start));
+        (self.find_earliest(|clock| clock.get_foreign_time_since(start)))
+            .max(last_time.unwrap_or_default())
+    }
+
+    /// Returns the latest time that any agent can have compared with the `expires_at` of `claim`. That agent may have
+    /// counted a gap, or the silence of a shard, so this is the time of the replicas' clocks.
+    pub fn get_latest_time(
+        &self,
+        claim: &Claim,
+        get_ledger_time: impl Fn(ShardId) -> Option<Timestamp>,
+    ) -> Timestamp {
+        let read_wall_clock =
+            |&shard| Some(get_ledger_time(shard)?.subtract_ms(self.current.get(&shard)?.lead_ms));
+        (read_wall_clock(&claim.shard))
+            .or_else(|| self.current.keys().filter_map(read_wall_clock).min())
+            .unwrap_or_default()
+            .max(self.get_time(claim))
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.current.values().any(|clock| !clock.gaps.is_empty())
     }
 
     /// Returns the time to compare with any claim's removal time.
@@ -32,6 +118,6 @@ impl ExpiryClocks {
     }
 
     fn find_earliest(&self, read_time: impl Fn(&ExpiryClock) -> Timestamp) -> Timestamp {
-        self.0.values().map(read_time).min().unwrap_or_default()
+        (self.current.values().map(read_time).min()).unwrap_or_default()
     }
 }

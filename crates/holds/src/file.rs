@@ -12,6 +12,7 @@ use crate::{
     cipher::{KeyNonce, decrypt_value, encrypt_value},
     claim::Claim,
     claim_store::ClaimStore,
+    expiry::{CountedClocks, ExpiryClocks},
     format_v1::ClaimV1,
     membership::{CompleteFences, Join},
 };
@@ -27,6 +28,7 @@ pub(crate) struct Frame {
     pub cursors: BTreeMap<ShardId, HoldCursor>,
     pub join: Option<Join>,
     pub fences: CompleteFences,
+    pub clocks: CountedClocks,
     /// The nonce of the previous frame, or `None` for the first.
     pub previous_nonce: Option<KeyNonce>,
 }
@@ -91,6 +93,7 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
             tracing::warn!("the file of the holds is damaged or under another root secret");
             return Frame {
                 claims: state.claims,
+                clocks: state.clocks,
                 ..Frame::default()
             };
         };
@@ -106,6 +109,6 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
 /// Returns how many holds of the file with `content` count at `time`, or `None` if it is empty or damaged.
 pub fn count_file_holds(secret: &RootSecret, content: &[u8], time: Timestamp) -> Option<usize> {
     let file = decode_file(secret, content);
-    let clocks = crate::expiry::ExpiryClocks::from_time(time);
+    let clocks = ExpiryClocks::from_time(time);
     (file.join.is_some()).then(|| file.build_store().list_holds("", clocks).count())
 }

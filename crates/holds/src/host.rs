@@ -3,7 +3,6 @@
 use std::{io, sync::Arc};
 
 use bulwark_types::{
-    expiry_clock::ExpiryClock,
     hold_table::{HoldPage, HoldSync},
     ids::{JobId, ShardId},
     keys::RootSecret,
@@ -13,6 +12,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 
 use crate::{
+    expiry::ClockReading,
     file::FileWrite,
     held_claims::{BookedLoans, FundedLoan},
 };
@@ -55,7 +55,7 @@ pub trait Host {
     fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp>;
 
     /// Like [`Self::get_ledger_time`], with the intervals that count toward no expiry.
-    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock>;
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading>;
 
     /// Sends `shard` a `BankRequest::SyncHolds`.
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage>;

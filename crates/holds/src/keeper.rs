@@ -33,7 +33,7 @@ use self::{changes::Attempts, shard_sync::list_stored_forms};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     claim_store::ClaimStore,
-    expiry::ExpiryClocks,
+    expiry::{CountedClocks, ExpiryClocks},
     file::decode_file,
     held_claims::HeldClaims,
     host::Host,
@@ -56,6 +56,10 @@ pub enum HoldError {
     Changed,
     #[error("a check that would raise the hold's amounts or add an applicant has no outcome yet")]
     PendingCheck,
+    #[error(
+        "a claim of the hold is past its expires_at by the replicas' clocks, so it may have stopped counting; check the application again under the hold's ID, and then fund it"
+    )]
+    Overdue,
     #[error("other requests keep changing the hold, or the bank's agents keep joining again")]
     Contended,
     #[error("this agent is new, restarted or fenced, and has yet to read the bank's holds")]
@@ -86,6 +90,7 @@ struct State {
     store: ClaimStore,
     membership: Membership,
     cursors: BTreeMap<ShardId, HoldCursor>,
+    clocks: CountedClocks,
     /// For each shard that has answered, the recovery ID of that answer and the claims to write there.
     outboxes: BTreeMap<ShardId, (u64, BTreeSet<ClaimId>)>,
     /// The changes that the file lacks.
@@ -174,17 +179,16 @@ impl State {
         times.max().unwrap_or_default()
     }
 
-    fn read_expiry_clocks(&self, host: &impl Host) -> ExpiryClocks {
-        let read_clock = |id| Some((id, host.get_expiry_clock(id)?));
-        ExpiryClocks(
-            self.membership
-                .list_shards()
-                .filter_map(read_clock)
-                .collect(),
-        )
+    fn read_expiry_clocks(&mut self, host: &impl Host) -> ExpiryClocks {
+        for id in self.membership.list_shards() {
+            if let Some(reading) = host.get_expiry_clock(id) {
+                self.clocks.record_reading(id, reading);
+            }
+        }
+        (self.clocks).build_clocks(|id| self.membership.list_shards().any(|other| other == id))
     }
 
-    fn list_active_claims(&self, host: &impl Host, hold_id: &str) -> Vec<Arc<Claim>> {
+    fn list_active_claims(&mut self, host: &impl Host, hold_id: &str) -> Vec<Arc<Claim>> {
         let clocks = self.read_expiry_clocks(host);
         (self.store.list_hold_claims(hold_id))
             .filter(|claim| claim.is_active(clocks.get_time(claim)))
@@ -218,6 +222,7 @@ impl HoldKeeper {
             store: file.build_store(),
             membership: Membership::new(agent_index, file.join, file.fences),
             cursors: file.cursors,
+            clocks: file.clocks,
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),
             write_count: 0,
@@ -280,13 +285,9 @@ impl HoldKeeper {
 
     /// Returns whether this agent has a hold that counts.
     pub fn has_holds(&self, host: &impl Host) -> bool {
-        let state = self.state.lock();
-        state.get_epoch().is_some()
-            && state
-                .store
-                .list_holds("", state.read_expiry_clocks(host))
-                .next()
-                .is_some()
+        let state = &mut *self.state.lock();
+        let clocks = state.read_expiry_clocks(host);
+        state.get_epoch().is_some() && state.store.list_holds("", clocks).next().is_some()
     }
 
     fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {

@@ -73,11 +73,12 @@ fn check_revision(claims: &[Arc<Claim>], revision: Option<&str>) -> Result<(), H
 
 impl State {
     /// Returns whether each of the active `claims` of a hold can be funded, or adds nothing to one that can.
-    /// A claim must not be declined later, nor expire at a sibling before the funding arrives there.
-    fn can_fund_claims(&self, host: &impl Host, claims: &[Arc<Claim>]) -> bool {
+    /// A claim must not be declined later, nor expire at any agent before the funding arrives there.
+    fn can_fund_claims(&mut self, host: &impl Host, claims: &[Arc<Claim>]) -> bool {
         let clocks = self.read_expiry_clocks(host);
         let is_fundable = |claim: &Claim| {
-            let end_time = (clocks.get_time(claim)).add_ms(REPLICATION_TIMEOUT.as_millis() as u64);
+            let time = clocks.get_latest_time(claim, |shard| host.get_ledger_time(shard));
+            let end_time = time.add_ms(REPLICATION_TIMEOUT.as_millis() as u64);
             !claim.is_unsettled() && claim.is_active(end_time)
         };
         let is_covered =
@@ -86,7 +87,7 @@ impl State {
     }
 
     fn decide_funding(
-        &self,
+        &mut self,
         host: &impl Host,
         hold_id: &str,
         loan_id: Option<&str>,
@@ -107,15 +108,16 @@ impl State {
             funded_at: self.get_time(host).max(earliest_time),
             loan_id: loan_id.to_owned(),
         });
+        let is_fundable = self.can_fund_claims(host, &claims);
         let fund_claim = |claim: &Arc<Claim>| match has_loan_id(claim) {
             true => claim.clone(),
             false => claim.with_change(state.clone(), self.membership.get_generation()),
         };
-        Ok((self.can_fund_claims(host, &claims)).then(|| claims.iter().map(fund_claim).collect()))
+        Ok(is_fundable.then(|| claims.iter().map(fund_claim).collect()))
     }
 
     fn decide_deletion(
-        &self,
+        &mut self,
         host: &impl Host,
         hold_id: &str,
         includes_funded: bool,
@@ -161,7 +163,7 @@ impl HoldKeeper {
         &self,
         host: &impl Host,
         hold_id: &str,
-        decide: &impl Fn(&State) -> Decision,
+        decide: &impl Fn(&mut State) -> Decision,
     ) -> Decision {
         let attempt = Attempt::new(self, hold_id);
         self.read_linearizably(host, |_| ()).await?;
@@ -200,7 +202,7 @@ impl HoldKeeper {
         &self,
         host: &impl Host,
         hold_id: &str,
-        decide: impl Fn(&State) -> Decision,
+        decide: impl Fn(&mut State) -> Decision,
     ) -> Result<Vec<Arc<Claim>>, HoldError> {
         let deadline = Instant::now() + 2 * REPLICATION_TIMEOUT;
         while Instant::now() < deadline {
@@ -225,7 +227,7 @@ impl HoldKeeper {
     async fn wait_until_fundable(&self, host: &impl Host, hold_id: &str) {
         loop {
             let claims = {
-                let state = self.state.lock();
+                let state = &mut *self.state.lock();
                 let claims = state.list_active_claims(host, hold_id);
                 if state.can_fund_claims(host, &claims) {
                     return;
@@ -251,9 +253,14 @@ impl HoldKeeper {
     ) -> Result<Hold, HoldError> {
         let deadline = Instant::now() + 2 * REPLICATION_TIMEOUT;
         self.wait_for_catch_up(|_, _| Some(())).await?;
-        (timeout_at(deadline, self.wait_until_fundable(host, hold_id)).await)
-            .map_err(|_| HoldError::PendingCheck)?;
-        let decide = |state: &State| state.decide_funding(host, hold_id, loan_id, revision);
+        if (timeout_at(deadline, self.wait_until_fundable(host, hold_id)).await).is_err() {
+            let claims = self.state.lock().list_active_claims(host, hold_id);
+            return Err(match claims.iter().any(|claim| claim.is_unsettled()) {
+                true => HoldError::PendingCheck,
+                false => HoldError::Overdue,
+            });
+        }
+        let decide = |state: &mut State| state.decide_funding(host, hold_id, loan_id, revision);
         Hold::from_claims(self.change_hold(host, hold_id, decide).await?).ok_or(HoldError::NotFound)
     }
 
@@ -267,7 +274,7 @@ impl HoldKeeper {
         revision: Option<&str>,
     ) -> Result<(), HoldError> {
         let decide =
-            |state: &State| state.decide_deletion(host, hold_id, includes_funded, revision);
+            |state: &mut State| state.decide_deletion(host, hold_id, includes_funded, revision);
         self.change_hold(host, hold_id, decide).await.map(drop)
     }
 }

@@ -43,23 +43,33 @@ impl HoldKeeper {
         Ok(())
     }
 
-    /// Asks the siblings that have not answered since the last join for the outcomes that this agent lacks.
+    /// Asks the siblings that have not answered since the last join for the outcomes and the counted time that this agent lacks.
     async fn fetch_sibling_outcomes(&self, host: &impl Host) {
-        let (ids, siblings) = {
-            let state = self.state.lock();
+        let (ids, siblings, may_lack_time) = {
+            let state = &mut *self.state.lock();
             if state.unasked_siblings.is_empty() {
                 return;
             }
+            let may_lack_time = state.read_expiry_clocks(host).has_gap()
+                || (state.membership.list_shards()).any(|id| host.get_ledger_time(id).is_none());
             let claims = (state.store.list_claims())
                 .filter(|claim| claim.is_unsettled() || claim.state == ClaimState::Unknown);
             let siblings = state.unasked_siblings.clone();
-            (Vec::from_iter(claims.map(|claim| claim.id)), siblings)
+            let ids = Vec::from_iter(claims.map(|claim| claim.id));
+            (ids, siblings, may_lack_time)
         };
+        let mut requests = Vec::from_iter(ids.chunks(MAX_WRITTEN_ENTRY_COUNT));
+        if requests.is_empty() && may_lack_time {
+            requests.push(&[]);
+        }
         let fetch_outcomes = async |index| {
-            for ids in ids.chunks(MAX_WRITTEN_ENTRY_COUNT) {
+            for ids in &requests {
                 let call =
                     host.call_sibling(index, wire::encode(&SiblingMessage::Get(ids.to_vec())));
-                self.merge_reply(&timeout(FENCE_TIMEOUT, call).await.ok()??)?;
+                let reply = timeout(FENCE_TIMEOUT, call).await.ok()??;
+                let (claims, clocks): (Vec<_>, _) = wire::decode(&reply).ok()?;
+                self.merge_claims(&claims);
+                self.state.lock().clocks.merge_clocks(clocks);
             }
             self.state.lock().unasked_siblings.remove(&index);
             Some(())

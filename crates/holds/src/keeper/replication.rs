@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{HoldError, HoldKeeper, State};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
+    expiry::CountedClocks,
     file::{FileWrite, Frame},
     host::Host,
     timing::{FENCE_TIMEOUT, REPLICATION_TIMEOUT, RETRY_DELAY, SYNC_INTERVAL},
@@ -38,7 +39,7 @@ pub(super) enum SiblingMessage {
     Joined(Box<HoldRegister>),
     /// Aborts the undecided changes of the hold with this ID. The [`Reply`] has its changed claims.
     Prepare(String),
-    /// The [`Reply`] has the claims with these IDs.
+    /// Asks for the claims with these IDs, and the receiver's clocks.
     Get(Vec<ClaimId>),
     /// Asks whether the fenced agent with this index would confirm the receiver's claims in time.
     Probe(u8),
@@ -52,6 +53,11 @@ struct Reply {
 }
 
 impl State {
+    fn copy_clocks(&mut self, host: &impl Host) -> CountedClocks {
+        self.read_expiry_clocks(host);
+        self.clocks.clone()
+    }
+
     pub(super) fn encode_reply<'a>(
         &self,
         claims: impl Iterator<Item = &'a Arc<Claim>>,
@@ -103,7 +109,10 @@ impl HoldKeeper {
                 let state = &mut *self.state.lock();
                 let membership = get_membership(state);
                 let mut claims = take(&mut state.unwritten_claims);
-                let has_change = !claims.is_empty() || membership != written_membership;
+                // The file's clocks must keep an expired claim from counting after a restart.
+                let has_change = !claims.is_empty()
+                    || membership != written_membership
+                    || state.store.has_expired_claim(state.get_latest_time(host));
                 if !(is_requested || has_change) && state.write_error.is_none() {
                     continue;
                 }
@@ -124,6 +133,7 @@ impl HoldKeeper {
                         cursors: state.cursors.clone(),
                         join,
                         fences,
+                        clocks: state.copy_clocks(host),
                         previous_nonce: last_nonce.replace(nonce).filter(|_| !is_replacement),
                     },
                     secret: host.get_secret(),
@@ -183,11 +193,10 @@ impl HoldKeeper {
             }
             SiblingMessage::Prepare(hold_id) => Some(self.answer_preparation(&hold_id).await),
             SiblingMessage::Get(ids) => {
-                let state = self.state.lock();
-                Some(state.encode_reply(
-                    ids.into_iter().filter_map(|id| state.store.get_claim(id)),
-                    false,
-                ))
+                let state = &mut *self.state.lock();
+                let clocks = state.copy_clocks(host);
+                let claims = ids.into_iter().filter_map(|id| state.store.get_claim(id));
+                Some(wire::encode(&(Vec::from_iter(claims), clocks)))
             }
             SiblingMessage::Probe(index) => {
                 let reply = timeout(
@@ -200,7 +209,7 @@ impl HoldKeeper {
     }
 
     /// Returns `None` unless `bytes` are a [`Reply`].
-    pub(super) fn merge_reply(&self, bytes: &[u8]) -> Option<()> {
+    fn merge_reply(&self, bytes: &[u8]) -> Option<()> {
         let reply: Reply = wire::decode(bytes).ok()?;
         self.merge_claims(&reply.claims);
         if let Some(register) = reply.register {

@@ -14,7 +14,7 @@ use crate::support::*;
 const DAY_MS: u64 = 24 * HOUR_MS;
 
 impl Process {
-    async fn fund_hold(
+    pub async fn fund_hold(
         &self,
         loan_id: Option<&str>,
         revision: Option<&str>,
@@ -26,7 +26,11 @@ impl Process {
             .amounts[0])
     }
 
-    async fn delete_hold(&self, is_forced: bool, revision: Option<&str>) -> Result<(), HoldError> {
+    pub async fn delete_hold(
+        &self,
+        is_forced: bool,
+        revision: Option<&str>,
+    ) -> Result<(), HoldError> {
         self.keeper
             .delete_hold(self, "h-1", is_forced, revision)
             .await

@@ -4,6 +4,7 @@
 
 mod changes;
 mod counting;
+mod expiries;
 mod faults;
 mod losses;
 mod model;

@@ -10,7 +10,8 @@ use std::{
 };
 
 use bulwark_holds::{
-    BookedLoans, ClaimId, FileWrite, FundedLoan, HoldError, HoldKeeper, Host, JobOutcome, NewClaim,
+    BookedLoans, ClaimId, ClockReading, FileWrite, FundedLoan, HoldError, HoldKeeper, Host,
+    JobOutcome, NewClaim,
 };
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes, PositionQuery},
@@ -46,6 +47,8 @@ pub struct TestShard {
     /// Has the table and the jobs of a retired shard, which stays down.
     pub heir: Option<ShardId>,
     pub jobs: BTreeMap<JobId, JobOutcome>,
+    /// An interval that has elapsed, and that its replicas have not measured.
+    pub clock_gap: Option<(Timestamp, Timestamp)>,
 }
 
 #[derive(Default)]
@@ -62,6 +65,10 @@ pub struct World {
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
+    /// By how much the replicas' clocks have stepped back.
+    pub clock_lead_ms: Cell<u64>,
+    /// An agent's index, and a shard whose directory it has not read since its start.
+    pub unknown_clock: Cell<Option<(u8, ShardId)>>,
     /// Whether the bank has become a lender after all recoveries.
     pub is_bank_new: Cell<bool>,
     pub schemes: RefCell<IdSchemes>,
@@ -101,6 +108,8 @@ pub fn run_world<T>(
             rng: rng.into(),
             has_lost_secret: false.into(),
             clock_steps: RefCell::default(),
+            clock_lead_ms: 0.into(),
+            unknown_clock: None.into(),
             is_bank_new: false.into(),
             schemes: Default::default(),
             shards: vec![TestShard::default(); shard_count.into()].into(),
@@ -481,14 +490,20 @@ impl Host for Process {
         ChaCha8Rng::from_rng(&mut *self.world.rng.borrow_mut())
     }
 
-    fn get_ledger_time(&self, _: ShardId) -> Option<Timestamp> {
-        Some(self.world.get_time())
+    fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp> {
+        (self.world.unknown_clock.get() != Some((self.index, shard))).then(|| self.world.get_time())
     }
 
-    fn get_expiry_clock(&self, _: ShardId) -> Option<ExpiryClock> {
-        Some(ExpiryClock {
-            gaps: self.world.clock_steps.borrow().clone(),
-            ..ExpiryClock::new(self.world.get_time())
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading> {
+        let (time, world) = (self.get_ledger_time(shard)?, &self.world);
+        let shard_gap = world.shards.borrow()[usize::from(shard.0)].clock_gap;
+        Some(ClockReading {
+            clock: ExpiryClock {
+                time,
+                lead_ms: world.clock_lead_ms.get(),
+                gaps: Vec::from_iter(world.clock_steps.borrow().iter().copied().chain(shard_gap)),
+            },
+            extrapolated_time: time,
         })
     }
 

@@ -1,0 +1,147 @@
+//! An expired hold neither counts again nor can be funded, whatever gap a shard reports later.
+
+use std::rc::Rc;
+
+use bulwark_holds::{HoldError, JobOutcome::Approved};
+use bulwark_types::{ids::ShardId, time::Timestamp};
+
+use crate::support::*;
+
+const TTL_MS: u64 = 20_000;
+
+/// Places a hold in shard 0, and returns an earlier ledger time.
+async fn place_hold(world: &Rc<World>) -> Timestamp {
+    let start = world.get_time();
+    let request = Request {
+        ttl_ms: TTL_MS,
+        ..build_request("h-1", 700)
+    };
+    world.get_process(0).run_check(request, Approved).await;
+    start
+}
+
+/// Lets the hold expire at agent 0, which then crashes.
+async fn expire_hold(world: &Rc<World>) {
+    sleep_ms(TTL_MS + 2000).await;
+    assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+    world.crash_agent(0);
+}
+
+/// Makes `shard` report the time since `start` as a gap, as it does after a restore of a backup from then.
+fn report_gap(world: &World, shard: usize, start: Timestamp) {
+    world.shards.borrow_mut()[shard].clock_gap = Some((start, world.get_time()));
+}
+
+async fn assert_expired(process: &Process, shard: u16) {
+    assert_eq!(process.count_cents(shard).await, Some(0));
+    assert_eq!(
+        process.fund_hold(None, None).await,
+        Err(HoldError::NotFound)
+    );
+}
+
+#[test]
+fn expired_hold_stays_expired_after_a_restart_of_its_agent_and_its_shard() {
+    run_world(0, 1, 1, async |world| {
+        let start = place_hold(world).await;
+        expire_hold(world).await;
+        report_gap(world, 0, start);
+        for _ in 0..2 {
+            world.restart_agent(0);
+            assert_expired(&world.get_process(0), 0).await;
+        }
+    })
+}
+
+#[test]
+fn agent_that_was_down_gets_the_counted_time_from_its_sibling() {
+    run_world(0, 2, 1, async |world| {
+        let start = place_hold(world).await;
+        world.crash_agent(1);
+        expire_hold(world).await;
+        report_gap(world, 0, start);
+        for index in [0, 1] {
+            world.restart_agent(index);
+            assert_expired(&world.get_process(index), 0).await;
+        }
+    })
+}
+
+#[test]
+fn hold_counts_through_a_stop_of_its_shard_at_an_agent_that_starts_meanwhile() {
+    run_world(0, 1, 2, async |world| {
+        place_hold(world).await;
+        world.set_shard_down(0, true);
+        world.unknown_clock.set(Some((0, ShardId(0))));
+        let stopped_at = world.get_time();
+        world.restart_agent(0);
+        sleep_ms(2 * TTL_MS).await;
+        let process = world.get_process(0);
+        assert_eq!(process.count_cents(1).await, Some(700));
+        assert_eq!(process.fund_hold(None, None).await, Err(HoldError::Overdue));
+        report_gap(world, 0, stopped_at);
+        world.set_shard_down(0, false);
+        world.unknown_clock.set(None);
+        assert_eq!(process.count_cents(1).await, Some(700));
+        sleep_ms(TTL_MS).await;
+        assert_expired(&process, 1).await;
+    })
+}
+
+#[test]
+fn expired_hold_of_a_retired_shard_does_not_return_by_the_gaps_of_its_heir() {
+    run_world(0, 1, 2, async |world| {
+        let start = place_hold(world).await;
+        world.crash_agent(0);
+        sleep_ms(TTL_MS).await;
+        report_gap(world, 1, start);
+        world.restart_agent(0);
+        let process = world.get_process(0);
+        assert_expired(&process, 0).await;
+        world.retire_shard(0, 1);
+        sleep_ms(5000).await;
+        assert_expired(&process, 1).await;
+    })
+}
+
+/// Returns an agent that lacks the time in which the hold has expired.
+async fn lose_counted_time(world: &Rc<World>) -> Process {
+    let start = place_hold(world).await;
+    expire_hold(world).await;
+    report_gap(world, 0, start);
+    world.replace_file(0, Vec::new());
+    world.get_process(0)
+}
+
+#[test]
+fn hold_that_can_have_expired_at_any_agent_is_funded_only_after_another_check() {
+    run_world(0, 1, 1, async |world| {
+        let process = lose_counted_time(world).await;
+        assert_eq!(process.fund_hold(None, None).await, Err(HoldError::Overdue));
+        process.run_check(build_request("h-1", 700), Approved).await;
+        assert_eq!(process.fund_hold(None, None).await, Ok(700));
+    })
+}
+
+#[test]
+#[should_panic(expected = "HOLD7: an expired hold counts again")]
+fn expired_hold_stays_expired_after_a_gap_and_the_loss_of_its_file() {
+    run_world(0, 1, 1, async |world| {
+        let process = lose_counted_time(world).await;
+        let cents = process.count_cents(0).await.unwrap();
+        assert_ne!(cents, 700, "HOLD7: an expired hold counts again");
+        assert_eq!(cents, 0);
+    })
+}
+
+#[test]
+fn hold_from_before_a_step_of_the_clocks_can_be_funded_once_those_are_corrected() {
+    run_world(0, 1, 1, async |world| {
+        place_hold(world).await;
+        let process = world.get_process(0);
+        world.step_clocks(HOUR_MS);
+        assert_eq!(process.fund_hold(None, None).await, Err(HoldError::Overdue));
+        world.clock_lead_ms.set(HOUR_MS);
+        assert_eq!(process.fund_hold(None, None).await, Ok(700));
+    })
+}
