@@ -1,4 +1,4 @@
-# Two UNION branches of one table share a mean (SOURCE11, open)
+# Two UNION branches of one table share a mean (SOURCE11)
 
 **Found by** an independent model tester.
 
@@ -6,6 +6,19 @@
 
 **Cause.** A loan is assigned to a branch by the table and the expression that supply its `loan_id`. The sample has that table's IDs without the branch's condition, so such branches are one.
 
-**Not fixed,** for lack of time, and no fix was tried. One needs each branch's condition in its sample and in the change log, and a name for such a branch in `expected_mean_cents_by_table`.
+**Fix.** The lineage records the `UNION` operands through which each origin of `loan_id` passes. For each origin, the agent rewrites the views' text so that the opposite operands are empty, and asks which sampled and which changed loans remain.
+The server so evaluates the branch's condition, wherever that is. A loan counts for the first branch that has it, so a branch of co-borrowers refuses nothing.
 
-**Test.** `wrong_unit_in_one_of_two_branches_of_one_table_is_refused`, an expected failure.
+| Option | Why not |
+|---|---|
+| Write each condition from the stored tree, or take it from a plan's filters | It misses a condition on a joined table of products |
+| Turn the later `UNION`s into `EXCEPT` | No parsing of operands, but no condition on `loan_id` passes through it |
+| Look a new loan up only if reads go by single loans | Built first. The planner preferred the other strategy for 90 loans, so the test's new branch went unchecked. |
+| Refuse the book if the role cannot run the text | It refuses correct books with a branch of co-borrowers |
+
+**Tests.** `wrong_unit_in_one_of_two_branches_of_one_table_is_refused` was the expected failure. Three more tests of `units` cover nested views, joins, `WITH`, new loans and privileges.
+
+**Open.** With snapshots alone and no privilege on the tables, the server shows the role the same rows for one branch and for two. Over 32 branches of one table, and those within a materialized view, also share a mean.
+In a table of over 8 MB, or with inlined reads, a new loan joins its branch's mean at the next snapshot.
+
+**Cost.** A snapshot runs one query for each such branch, and so does a read with changes if the table has up to 8 MB. A product whose loans are over ten times smaller or larger needs its own means, as in another table: it has the rows of a wrong unit.

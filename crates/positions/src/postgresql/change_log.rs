@@ -21,8 +21,8 @@ use super::{
     keys::{Key, derive_keys},
     layout::Layout,
     loan_query::{
-        ReadStrategy, UNKNOWN_LOAN_IDS, format_null_id_condition, format_query_for_all_loans,
-        format_query_for_each_loan,
+        ReadStrategy, UNKNOWN_LOAN_IDS, format_null_id_condition, format_queries_for_ids,
+        format_query_for_all_loans, format_query_for_each_loan,
     },
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
 };
@@ -37,7 +37,7 @@ const MAX_READ_CHANGE_COUNT: u32 = 500_000;
 /// A row with longer keys logs the need for a snapshot, since an index entry has at most 2,704 bytes.
 const MAX_KEY_BYTE_COUNT: u32 = 2000;
 /// Delimits the bodies of the installed functions.
-const DOLLAR_QUOTE: &str = "$bulwark$";
+pub const DOLLAR_QUOTE: &str = "$bulwark$";
 const INLINED_VIEWS_KEY: &str = "inlined_views";
 const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config node.toml` prints";
 /// The row triggers that fire after every `INSERT`, `UPDATE` and `DELETE`, whatever the session's role.
@@ -184,6 +184,7 @@ impl<'a> ChangeLog<'a> {
             "loan_id_type": self.layout.columns.loan_id_type,
             "control": (control.subtotal_cells.as_ref()).map(|cells| [&control.relation_name, cells]),
             "branches": Vec::from_iter(self.layout.branches.iter().map(|branch| branch.format_sample_query("$2"))),
+            "branch_parts": Vec::from_iter(self.layout.branches.iter().flat_map(|branch| &branch.parts).map(|part| &part.name)),
             "tables": Vec::from_iter(tables),
         })
     }
@@ -270,6 +271,27 @@ impl<'a> ChangeLog<'a> {
         format!("CASE WHEN false THEN false{cases} END")
     }
 
+    /// Returns the statements of the functions `sample_part` and `find_parts`.
+    fn format_part_statements(&self) -> [String; 2] {
+        let id_type = &self.layout.columns.loan_id_type;
+        let [mut samples, mut lookups] = [const { String::new() }; 2];
+        for (branch_index, branch) in self.layout.branches.iter().enumerate() {
+            for (index, part) in branch.parts.iter().enumerate() {
+                samples += &format!(
+                    "\n    IF ($1, $2) = ({branch_index}, {index}) THEN RETURN QUERY {}; END IF;",
+                    branch.format_part_query(part, "$3", id_type)
+                );
+                let [each_loan, all_loans] =
+                    format_queries_for_ids(self.layout, "$2", &part.subquery);
+                lookups += &format!(
+                    "\n    IF ($1, $3) = ({branch_index}, 0) THEN RETURN QUERY SELECT {index}, * FROM ({each_loan}) AS ids;\
+                     \n    ELSIF $1 = {branch_index} THEN RETURN QUERY SELECT {index}, * FROM ({all_loans}) AS ids; END IF;"
+                );
+            }
+        }
+        [samples, lookups]
+    }
+
     /// Returns the script that installs the change log, and lets `role` read it.
     pub fn format_script(&self, role: &str) -> String {
         let layout = self.layout;
@@ -284,6 +306,7 @@ impl<'a> ChangeLog<'a> {
                 branch.format_sample_query("$2")
             )
         });
+        let [part_samples, part_lookups] = self.format_part_statements();
         let column_count = layout.columns.cells.len() + 2;
         let join_columns = |format_column: fn(usize) -> String| {
             Vec::from_iter((1..=column_count).map(format_column)).join(", ")
@@ -340,6 +363,8 @@ impl<'a> ChangeLog<'a> {
                     &join_columns(|number| format!("cells[{number}]")),
                 ),
                 ("branch_samples", &String::from_iter(branch_samples)),
+                ("part_samples", &part_samples),
+                ("part_lookups", &part_lookups),
                 ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ("retention_seconds", &CHANGE_RETENTION.as_secs().to_string()),
                 ("definition", &escape_literal(&definition.to_string())),

@@ -13,6 +13,7 @@ use tokio_postgres::SimpleQueryRow;
 
 use super::{
     branch_samples::BranchSamples,
+    catalog::format_array,
     columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_summand, parse_units},
     connection::{Connection, format_settings},
     control::{Control, ControlQuery, Expiry, parse_milliseconds},
@@ -65,8 +66,8 @@ pub struct Cursor {
 pub struct Changes {
     snapshot: String,
     rows: Vec<SimpleQueryRow>,
-    /// The index of a `UNION` branch, and the ID of a changed row of its table.
-    branch_loans: Vec<(usize, String)>,
+    /// The indexes of a `UNION` branch and of its part, and the ID of a changed loan of that part.
+    branch_loans: Vec<(usize, usize, String)>,
     control: Option<Control>,
     started_at: Instant,
 }
@@ -123,12 +124,13 @@ impl Cursor {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
-             SELECT * FROM {}.read_changes({}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+             SELECT * FROM {}.read_changes({}, {}, {}, '{}') UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
             self.strategy as u8,
             self.checks_indexes,
+            format_array(self.branch_samples.list_divided_branches()),
             ", NULL".repeat(self.cell_count),
             (self.control_query.as_ref())
                 .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
@@ -149,9 +151,12 @@ impl Cursor {
             match row.get(0) {
                 Some("loan") => rows.push(row),
                 Some("branch") => {
-                    let (index, loan_id) = (row.get(1).and_then(|text| text.split_once(' ')))
-                        .context("the server returned an invalid branch")?;
-                    branch_loans.push((index.parse()?, loan_id.into()));
+                    let subject = row.get(1).unwrap_or_default();
+                    let [index, part_index, loan_id] = Vec::from_iter(subject.splitn(3, ' '))[..]
+                    else {
+                        bail!("the server returned an invalid branch");
+                    };
+                    branch_loans.push((index.parse()?, part_index.parse()?, loan_id.into()));
                 }
                 Some("damaged") => {
                     tracing::error!(
@@ -211,8 +216,9 @@ impl Cursor {
 
     /// `changes` must have been read with this cursor or an earlier one. After an error, `book` is unusable.
     pub fn apply_changes(&mut self, changes: &Changes, book: &mut Book) -> Result<()> {
-        for (branch_index, loan_id) in &changes.branch_loans {
-            self.branch_samples.add_loan(*branch_index, loan_id);
+        for (branch_index, part_index, loan_id) in &changes.branch_loans {
+            self.branch_samples
+                .add_loan(*branch_index, *part_index, loan_id);
         }
         for (loan_id, mut rows) in changes.group_rows() {
             self.unusable_amounts.remove_loan(loan_id);

@@ -10,6 +10,7 @@ use tokio::{sync::watch, time::Instant};
 
 use super::{
     PostgresqlError, SourceContext,
+    catalog_thread::run_on_catalog_thread,
     change_log::ChangeLog,
     changes::Cursor,
     columns::HOLDER_OFFSET,
@@ -97,10 +98,12 @@ impl PostgresqlCommands {
                 statistics.unusable_borrower_count
             ));
         }
-        if let count @ 1.. = self
-            .count_ambiguous_borrowers(address, &snapshot.book)
-            .await?
-        {
+        let (commands, book) = (Self(self.0.clone()), snapshot.book);
+        let count_borrowers = async move || {
+            let address = &commands.0.hosts.list[host.index];
+            commands.count_ambiguous_borrowers(address, &book).await
+        };
+        if let count @ 1.. = run_on_catalog_thread(count_borrowers).await? {
             snapshot.notes.push(format!(
                 "the checks of {count} borrowers fail, since another row has an ID that a numeric type can make of theirs; if IDs are text from booking to the relation, set has_exact_ids = true"
             ));
@@ -143,14 +146,16 @@ impl PostgresqlCommands {
 
     /// Returns the SQL that installs the change log for the relation as it is now.
     pub async fn build_install_script(&self) -> Result<String, PostgresqlError> {
-        let build_script = async {
-            let config = &self.0.config;
+        let commands = Self(self.0.clone());
+        let build_script = async move || {
+            let config = &commands.0.config;
             ensure!(
                 config.mode == PostgresqlMode::Follow,
                 "mode is \"snapshots\", which needs no change log"
             );
-            let (hosts, _) = self.check_hosts().await?;
-            let connection = self.0.hosts.list[hosts[0].index].open_connection().await?;
+            let (hosts, _) = commands.check_hosts().await?;
+            let address = &commands.0.hosts.list[hosts[0].index];
+            let connection = address.open_connection().await?;
             let statements = format!(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; SELECT current_user",
                 format_settings(READ_TIMEOUT)
@@ -166,7 +171,7 @@ impl PostgresqlCommands {
             Ok(String::from_iter(notes)
                 + &change_log.format_script(role.get(0).unwrap_or_default()))
         };
-        Ok(build_script.await?)
+        Ok(run_on_catalog_thread(build_script).await?)
     }
 }
 

@@ -7,18 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use regex::{Captures, Regex};
 
 use super::{
-    catalog::{Dependency, FIRST_USER_OID, format_oids},
+    catalog::{Dependency, FIRST_USER_OID},
     connection::Connection,
     keys::{Key, format_row_filter},
     layout::Layout,
-    timing::READ_TIMEOUT,
+    relation_texts::{RelationText, format_subquery, read_relation_texts},
 };
-
-/// A string literal, or a name with its qualifiers.
-const TOKEN_PATTERN: &str = r#"'[^']*'|(?:(?:"[^"]*")+|[\w$]+)(?:\.(?:(?:"[^"]*")+|[\w$]+))*"#;
 
 /// The fields of a node that have the OIDs of its operators.
 const OPERATOR_FIELDS: [&str; 3] = ["opno", "opnos", "eqop"];
@@ -41,19 +37,7 @@ pub async fn inline_views(
     if filters.is_empty() || operator_oids.last() >= Some(&FIRST_USER_OID) {
         return Ok(None);
     }
-    // With this search_path, the server writes each name with its schema.
-    let [oids, _] = format_oids(&layout.list_followed_objects());
-    let statements = format!(
-        "SAVEPOINT views; SET LOCAL search_path = pg_catalog, pg_temp;
-         SELECT oid, oid::regclass, quote_ident(relname), pg_get_viewdef(oid) FROM pg_class WHERE oid = ANY ('{oids}') ORDER BY oid::regclass::text;
-         ROLLBACK TO views"
-    );
-    let rows = connection.run_statements(&statements, READ_TIMEOUT).await?;
-    let mut relations = Vec::new();
-    for row in &rows {
-        let [oid, qualified_name, name] = [0, 1, 2].map(|index| row.get(index).unwrap_or_default());
-        relations.push((oid.parse::<u32>()?, qualified_name, name, row.get(3)));
-    }
+    let mut relations = read_relation_texts(connection, &layout.list_followed_objects()).await?;
     // A `WITH` query ignores `ONLY`, and one in a view would hide one of the same name.
     let hidden_names = Vec::from_iter(
         (layout.definitions.list_nodes())
@@ -64,40 +48,21 @@ pub async fn inline_views(
             object.oid == oid && hidden_names.contains(&object.name.replace('\\', ""))
         })
     };
-    if (relations.iter())
-        .any(|&(oid, .., text)| is_hidden(oid) || text.is_some_and(|text| text.contains("ONLY ")))
-    {
+    if relations.iter().any(|relation| {
+        is_hidden(relation.oid)
+            || (relation.query.as_ref()).is_some_and(|text| text.contains("ONLY "))
+    }) {
         return Ok(None);
     }
-    relations.retain(|(oid, .., text)| text.is_some() || filters.contains_key(oid));
-    let pattern = Regex::new(TOKEN_PATTERN).expect("the pattern is valid");
-    let remove_schema = |token: &Captures| {
-        let relation = relations
-            .iter()
-            .find(|(_, qualified_name, ..)| *qualified_name == &token[0]);
-        relation
-            .map_or(&token[0], |(_, _, name, _)| name)
-            .to_owned()
+    relations.retain(|relation| relation.query.is_some() || filters.contains_key(&relation.oid));
+    let format_table_query = |table: &RelationText| {
+        format!(
+            "SELECT * FROM {} AS filtered WHERE {}",
+            table.qualified_name, filters[&table.oid]
+        )
     };
-    let queries = relations.iter().map(|(oid, qualified_name, name, text)| {
-        let query = match text {
-            Some(text) => pattern
-                .replace_all(text.trim_end_matches(';'), remove_schema)
-                .into_owned(),
-            None => format!(
-                "SELECT * FROM {qualified_name} AS filtered WHERE {}",
-                filters[oid]
-            ),
-        };
-        format!("{name} AS NOT MATERIALIZED ({query})")
-    });
-    // With `RECURSIVE`, the queries can be in any order.
-    let queries = Vec::from_iter(queries).join(", ");
-    let format_subquery = |qualified_name: &String| {
-        let name = pattern.replace(qualified_name, remove_schema);
-        format!("(WITH RECURSIVE {queries} TABLE {name})")
-    };
-    Ok(Some(
-        [&layout.relation.name, &layout.control_query.relation_name].map(format_subquery),
-    ))
+    let names = [&layout.relation.name, &layout.control_query.relation_name];
+    Ok(Some(names.map(|name| {
+        format_subquery(&relations, name, format_table_query)
+    })))
 }

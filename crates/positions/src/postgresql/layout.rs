@@ -88,7 +88,7 @@ impl Layout {
         let definitions = Definitions::read(connection, &Vec::from_iter(objects)).await?;
         Ok(Self {
             used_columns: list_used_columns(connection, &Vec::from_iter(&dependencies)).await?,
-            branches: Branch::list(&definitions, &dependencies, relation.oid)?,
+            branches: Branch::list(connection, &definitions, &dependencies, &relation).await?,
             definitions,
             text_settings: setting_rows.iter().map(|row| row.get(0)).collect(),
             relation,

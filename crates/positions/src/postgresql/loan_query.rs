@@ -118,6 +118,17 @@ pub fn format_query_for_all_loans(layout: &Layout, loan_ids: &str) -> String {
     query
 }
 
+/// Returns queries for those of `loan_ids` that `relation` has, by [`ReadStrategy::EachLoan`] and [`ReadStrategy::AllLoans`].
+pub fn format_queries_for_ids(layout: &Layout, loan_ids: &str, relation: &str) -> [String; 2] {
+    let ids = format_ids(layout, loan_ids);
+    let query =
+        format!("SELECT source.loan_id::text FROM {relation} AS source WHERE source.loan_id");
+    [
+        format!("SELECT found.* FROM {ids}, LATERAL ({query} = changed.id OFFSET 0) AS found"),
+        format!("{query} IN (SELECT changed.id FROM {ids})"),
+    ]
+}
+
 /// Returns the SQL condition that the relation has, or its control relation counts, a row without a `loan_id`.
 pub fn format_null_id_condition(layout: &Layout) -> String {
     let control = &layout.control_query;

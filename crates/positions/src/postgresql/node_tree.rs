@@ -7,8 +7,9 @@ use std::{iter::Peekable, str::FromStr};
 use anyhow::{Context, Result, ensure};
 use regex::Regex;
 
-/// Bounds the recursion of the parser and of its users.
-const MAX_DEPTH: usize = 300;
+/// Bounds the recursion of the parser and of its users, who need [`super::catalog_thread`]. With its default
+/// `max_stack_depth`, the server stores no deeper tree.
+pub const MAX_DEPTH: usize = 1 << 16;
 
 /// A structure such as `{VAR :varno 1}`, a list such as `(o 23 25)`, or a scalar. NULL is an empty list.
 #[derive(Default)]
@@ -109,7 +110,7 @@ fn parse_node<'a>(
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::catalog_thread::run_on_catalog_thread, *};
 
     #[test]
     fn alias_is_never_read_as_syntax() {
@@ -121,11 +122,13 @@ mod tests {
         }
     }
 
-    #[test]
-    fn truncated_or_deep_tree_is_an_error() {
+    #[tokio::test]
+    async fn truncated_or_deep_tree_is_an_error() {
         let deep = "(".repeat(MAX_DEPTH + 1) + &")".repeat(MAX_DEPTH + 1);
         for text in ["", "({VAR :varno 1}", "{VAR :varno", &deep] {
-            assert!(Node::parse(text).is_err(), "{text}");
+            let text = text.to_owned();
+            let parse = async move || Ok(Node::parse(&text).is_err());
+            assert!(run_on_catalog_thread(parse).await.unwrap());
         }
     }
 }

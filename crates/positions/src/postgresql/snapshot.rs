@@ -4,16 +4,17 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bulwark_types::{book::BookVersion, time::Timestamp};
 use tokio::{
-    sync::{oneshot, watch},
+    sync::watch,
     time::{Instant, timeout},
 };
 
 use super::{
     SourceContext,
     branch_samples::BranchSamples,
+    catalog_thread::run_on_catalog_thread,
     change_log::{ChangeLog, FormerChangeLog},
     changes::Cursor,
     connection::{
@@ -71,29 +72,14 @@ pub async fn load_snapshot(
     context: Arc<SourceContext>,
     request: SnapshotRequest,
 ) -> Result<Snapshot> {
-    let (mut sender, receiver) = oneshot::channel();
-    let load = move || {
+    run_on_catalog_thread(async move || {
         // Checks do not wait for a periodic snapshot. On Linux this applies to one thread and those that it starts.
         if request.is_periodic {
             _ = rustix::process::nice(PERIODIC_NICE_INCREMENT);
         }
-        let result = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .map(|runtime| {
-                runtime.block_on(async {
-                    tokio::select! {
-                        result = try_hosts(&context, &request) => result,
-                        () = sender.closed() => bail!("the snapshot was abandoned"),
-                    }
-                })
-            });
-        _ = sender.send(result);
-    };
-    std::thread::Builder::new()
-        .name("postgresql-copy".into())
-        .spawn(load)?;
-    receiver.await??
+        try_hosts(&context, &request).await
+    })
+    .await
 }
 
 /// The error is transient only if that of every host is.
@@ -198,8 +184,9 @@ async fn read_snapshot(
     connection
         .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
         .await?;
+    let strategy = (installation.as_ref()).map(|&(.., strategy, _)| strategy);
     let branch_samples =
-        BranchSamples::read(&connection, context, &layout, &book, installation.is_some());
+        BranchSamples::read(&connection, context, &layout, &book, strategy, &mut notes);
     let branch_samples = match branch_samples.await {
         // Only the next change log reads the branches with its owner's rights.
         Err(error)

@@ -124,3 +124,25 @@ fn relation_with_a_deeply_nested_plan_is_usable() {
     server.install_change_log(FOLLOW).unwrap();
     server.check_database(FOLLOW).unwrap();
 }
+
+#[test]
+fn relation_with_a_deeply_nested_definition_is_usable() {
+    let server = Server::start();
+    let branches = (0..400).map(|index| format!("SELECT * FROM loans WHERE id = {index}"));
+    for rows in [
+        format!(
+            "SELECT id, borrower{} AS borrower, balance, payment FROM loans",
+            " || ''".repeat(2000)
+        ),
+        format!(
+            "SELECT id, borrower, balance{} AS balance, payment FROM loans",
+            " + 0".repeat(2000)
+        ),
+        Vec::from_iter(branches).join(" UNION ALL "),
+    ] {
+        server.run_sql(&(define_view(&format!("({rows}) l")) + &derive_control("loans")));
+        server.check_database(SNAPSHOTS).unwrap();
+        server.install_change_log(FOLLOW).unwrap();
+        server.check_database(FOLLOW).unwrap();
+    }
+}

@@ -111,14 +111,120 @@ fn upgrade_check_names_a_wrong_unit_beside_the_former_change_log() {
 }
 
 #[test]
-#[should_panic(expected = "SOURCE11: a branch with a wrong unit is accepted")]
 fn wrong_unit_in_one_of_two_branches_of_one_table_is_refused() {
     let server = start_united_server(100);
     server.run_sql(&define_views(
         "(SELECT * FROM loans WHERE id > 10 UNION ALL SELECT id, borrower, balance / 100, payment / 100 FROM loans WHERE id <= 10) l",
     ));
     server.install_change_log(MEANS).unwrap();
-    let error = (server.check_database(MEANS))
-        .expect_err("SOURCE11: a branch with a wrong unit is accepted");
+    let error = (server.check_database(MEANS)).expect_err("a branch with a wrong unit is accepted");
     assert_contains(&error, "may have another unit");
+}
+
+const PART_MEANS: &str = "expected_mean_cents_by_table.'public.loans#2' = { balance = 4000, variable_rate_balance = 1, monthly_payment = 40 }\n";
+const WRONG_PART_UNIT: &str = "the loans of public.loans#2 may have another unit";
+/// The loans with an ID up to 10 are a hundredth of the others.
+const PRODUCTS: &str = "SELECT * FROM loans WHERE id > 10 UNION ALL SELECT id, borrower, balance / 100, payment / 100 FROM loans WHERE id <= 10";
+
+#[test]
+fn each_branch_of_one_table_has_its_own_means_wherever_its_condition_is() {
+    let server = start_united_server(100);
+    server.run_sql(&format!(
+        r#"CREATE TABLE products AS SELECT id AS loan, CASE WHEN id > 10 THEN 'a UNION (' ELSE 'b' END AS kind FROM loans;
+         ALTER TABLE products ADD PRIMARY KEY (loan);
+         CREATE VIEW "Kind's" AS SELECT loans.*, kind FROM loans JOIN products ON loan = id; CREATE VIEW united AS {PRODUCTS}"#
+    ));
+    let columns = "id, borrower, balance, payment";
+    let small = "id, borrower, balance / 100, payment / 100";
+    for rows in [
+        "united".to_owned(),
+        format!("({}) l", PRODUCTS.replace(" ALL", "")),
+        format!(
+            "(WITH w AS (SELECT 1 UNION SELECT 2), u AS ({PRODUCTS}) SELECT u.*, (SELECT 1 UNION SELECT 1) AS one FROM u JOIN (SELECT 1 UNION SELECT 1) o ON true) l"
+        ),
+        format!(
+            r#"(SELECT {columns} FROM "Kind's" WHERE kind = 'a UNION (' UNION ALL SELECT {small} FROM "Kind's" WHERE kind = 'b') l"#
+        ),
+        format!(
+            "(WITH k AS (TABLE products) (SELECT {columns} FROM loans WHERE id > 10 ORDER BY id) UNION ALL (SELECT {small} FROM loans, k WHERE loan = id AND kind = 'b' UNION TABLE cards) ORDER BY 1) l"
+        ),
+        // The second branch of each loan has its co-borrower.
+        format!(
+            "(TABLE united UNION ALL SELECT id, '{DEBTOR}', balance, payment FROM united WHERE id <= 10) l"
+        ),
+    ] {
+        let control = format_totals(&format!(
+            "(SELECT DISTINCT id, balance, payment FROM {rows}) d"
+        ));
+        server.run_sql(&format!(
+            "{} DELETE FROM totals; INSERT INTO totals {control}; UPDATE totals SET row_count = (SELECT count(*) FROM {rows}); {USE_STORED_TOTALS}",
+            define_view(&rows)
+        ));
+        server.install_change_log(MEANS).unwrap();
+        for strategy in [0, 1] {
+            let query = format!(
+                "SELECT min(part_index) FROM bulwark.find_parts((SELECT jsonb_array_length(definition -> 'branches') - 1 FROM bulwark.change_log_state), '{{5, 50, 500}}', {strategy}) GROUP BY part_loan ORDER BY part_loan"
+            );
+            assert_eq!(server.run_sql(&query), "1\n0", "{rows}");
+        }
+        for mode in [FOLLOW, SNAPSHOTS] {
+            let result = server.check_database(&format!("{mode}{MEANS}"));
+            assert_contains(&result.expect_err(&rows), WRONG_PART_UNIT);
+            server
+                .check_database(&format!("{mode}{MEANS}{PART_MEANS}"))
+                .expect(&rows);
+        }
+    }
+}
+
+#[test]
+fn branch_of_one_table_that_gets_a_wrong_unit_after_the_snapshot_is_refused_at_once() {
+    let server = start_united_server(100);
+    server.run_sql(&format!(
+        "DELETE FROM loans WHERE id <= 10; {}",
+        define_views(&format!("({PRODUCTS}) l"))
+    ));
+    server.install_change_log(MEANS).unwrap();
+    server.run_sql("REVOKE ALL ON loans FROM bulwark");
+    let source = server.open_source(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    let add_loans = |ids: &str| {
+        server.run_sql(&format!("INSERT INTO loans SELECT id, '{APPLICANT}', 400000, 4000 FROM generate_series({ids}) AS id"))
+    };
+    add_loans("101, 120");
+    source.assert_balance(APPLICANT, 8_000_000);
+    add_loans("1, 10");
+    source.assert_refused(WRONG_PART_UNIT);
+    server.run_sql(
+        "UPDATE loans SET balance = balance * 100, payment = payment * 100 WHERE id <= 10",
+    );
+    source.assert_balance(APPLICANT, 12_000_000);
+}
+
+/// Returns a server whose role can read only the views and the IDs of their table.
+fn start_restricted_server(rows: &str) -> Server {
+    let server = start_united_server(100);
+    server.run_sql(&define_views(&format!("({rows}) l")));
+    server.run_sql("REVOKE ALL ON loans FROM bulwark; GRANT SELECT (id) ON loans TO bulwark");
+    server
+}
+
+#[test]
+fn correct_branches_of_one_table_need_no_further_privilege() {
+    let server = start_restricted_server(&PRODUCTS.replace(" / 100", ""));
+    assert_contains(
+        &server
+            .check_database(&format!("{SNAPSHOTS}{MEANS}"))
+            .unwrap(),
+        "note: one mean covers several branches: cannot tell the UNION branches of public.loans apart",
+    );
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: a branch with a wrong unit is accepted")]
+fn wrong_unit_in_a_branch_of_a_table_that_the_role_cannot_read_is_refused() {
+    let server = start_restricted_server(PRODUCTS);
+    let error = (server.check_database(&format!("{SNAPSHOTS}{MEANS}")))
+        .expect_err("SOURCE11: a branch with a wrong unit is accepted");
+    assert_contains(&error, WRONG_PART_UNIT);
 }

@@ -128,7 +128,9 @@ END $bulwark$;
 
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
 -- $2 selects one of three queries with the same result. With $3, a damaged index needs a snapshot too.
-CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT true) RETURNS TABLE (kind text, subject text, {cell_declarations})
+-- It finds the part of each changed loan of the UNION branches $4.
+CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT true, int[] DEFAULT '{}')
+RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
     loan_ids text[];
@@ -136,7 +138,7 @@ DECLARE
     reloaded_table int;
 BEGIN
     SELECT array_agg(DISTINCT changed_loan COLLATE "C") FILTER (WHERE changed_loan IS NOT NULL),
-        array_agg(changed_table || ' ' || changed_loan) FILTER (WHERE changed_table >= 0 AND changed_loan IS NOT NULL),
+        array_agg(changed_table || ' 0 ' || changed_loan) FILTER (WHERE changed_table >= 0 AND changed_table <> ALL ($4) AND changed_loan IS NOT NULL),
         max(changed_table) FILTER (WHERE changed_loan IS NULL)
     INTO loan_ids, branch_loans, reloaded_table FROM {schema}.list_changed_loans($1);
     IF reloaded_table = -2 THEN
@@ -158,6 +160,10 @@ BEGIN
             WHEN 2 THEN RETURN QUERY SELECT {array_elements} FROM {schema}.read_inlined(loan_ids) AS cells;
         END CASE;
         kind := 'branch';
+        IF $4 <> '{}' THEN
+            branch_loans := branch_loans || ARRAY(SELECT concat_ws(' ', branch, min(part_index), part_loan)
+                FROM unnest($4) AS branch, {schema}.find_parts(branch, loan_ids, $2) GROUP BY branch, part_loan);
+        END IF;
         FOREACH subject IN ARRAY coalesce(branch_loans, '{}') LOOP RETURN NEXT; END LOOP;
     END IF;
 END $bulwark$;
@@ -167,6 +173,20 @@ CREATE OR REPLACE FUNCTION {schema}.sample_branch(int, real) RETURNS SETOF text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
 #variable_conflict use_column
 BEGIN{branch_samples}
+END $bulwark$;
+
+-- Several operands of a UNION can share the table of the branch $1. These are the IDs that its part $2 has of $3 percent.
+CREATE OR REPLACE FUNCTION {schema}.sample_part(int, int, real) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+#variable_conflict use_column
+BEGIN{part_samples}
+END $bulwark$;
+
+-- Which of the loans $2 each part of the branch $1 has. $3 selects the query, as for read_changes.
+CREATE OR REPLACE FUNCTION {schema}.find_parts(int, text[], int) RETURNS TABLE (part_index int, part_loan text)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+#variable_conflict use_column
+BEGIN{part_lookups}
 END $bulwark$;
 
 -- Changes with whatever can alter the relations $1, the functions $2, the columns $4 of the tables $3, or the types and
@@ -228,10 +248,12 @@ $bulwark$;
 INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
 REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.prune_changes FROM PUBLIC;
+    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.sample_part, {schema}.find_parts,
+    {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
+    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.sample_part, {schema}.find_parts,
+    {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;

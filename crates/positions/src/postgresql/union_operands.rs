@@ -1,0 +1,181 @@
+//! Rewrites a relation so that only one of its `UNION` branches has rows.
+//!
+//! The lineage names a branch by operators of the stored trees. The server writes those in a fixed order, so the nth
+//! operator of a view's tree is the nth of its text.
+
+use std::{cmp::Reverse, collections::HashMap, ops::Range};
+
+use regex::Regex;
+
+use super::{
+    definitions::Definitions,
+    node_tree::Node,
+    relation_texts::{RelationText, TOKEN_PATTERN, format_subquery},
+};
+
+/// The clauses of a query that can have a subquery, in the order of its text.
+const CLAUSE_FIELDS: [&str; 5] = [
+    "cteList",
+    "setOperations",
+    "targetList",
+    "jointree",
+    "havingQual",
+];
+
+/// One side of a `UNION` in [`Definitions::trees`].
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Operand {
+    operator_address: usize,
+    /// 0 for the left side, and 1 for the right.
+    side: usize,
+}
+
+impl Operand {
+    pub fn new(operator: &Node, side: usize) -> Self {
+        Self {
+            operator_address: std::ptr::from_ref(operator).addr(),
+            side,
+        }
+    }
+}
+
+/// The text of a relation's views.
+pub struct UnionViews {
+    views: Vec<RelationText>,
+    /// For each operand, the index of its view and the text of the opposite operand.
+    opposite_ranges: HashMap<Operand, (usize, Range<usize>)>,
+}
+
+impl UnionViews {
+    pub fn new(definitions: &Definitions, views: Vec<RelationText>) -> Self {
+        let mut opposite_ranges = HashMap::new();
+        for (index, view) in views.iter().enumerate() {
+            let mut operators = Vec::new();
+            if let Some(tree) = definitions.trees.get(&(false, view.oid)) {
+                collect_operators(tree, &[], &mut operators);
+            }
+            let ranges = (view.query.as_deref().and_then(list_operand_ranges))
+                .filter(|ranges| ranges.len() == operators.len());
+            for (operator, [left, right]) in operators.into_iter().zip(ranges.unwrap_or_default()) {
+                opposite_ranges.insert(Operand::new(operator, 0), (index, right));
+                opposite_ranges.insert(Operand::new(operator, 1), (index, left));
+            }
+        }
+        Self {
+            views,
+            opposite_ranges,
+        }
+    }
+
+    /// Returns a subquery for the rows of `relation_name` that come from within all of `operands`, if the text has those.
+    pub fn format_branch(&self, relation_name: &str, operands: &[Operand]) -> Option<String> {
+        let mut ranges = (operands.iter())
+            .map(|operand| self.opposite_ranges.get(operand).cloned())
+            .collect::<Option<Vec<_>>>()?;
+        ranges.sort_by_key(|(_, range)| Reverse(range.start));
+        let mut views = self.views.clone();
+        for (index, range) in ranges {
+            // The empty operand still determines the names and the types of the columns.
+            let query = views[index].query.as_mut()?;
+            let operand = query.get(range.clone())?;
+            let operand = format!(" SELECT * FROM ({operand}) AS omitted WHERE false ");
+            query.replace_range(range, &operand);
+        }
+        Some(format_subquery(&views, relation_name, |_| String::new()))
+    }
+}
+
+/// Adds the set operators of `node` in the order of its text. `entries` is the range table of its query.
+fn collect_operators<'a>(node: &'a Node, entries: &'a [Node], operators: &mut Vec<&'a Node>) {
+    let collect_field = |name, entries, operators: &mut _| {
+        if let Ok(field) = node.get_field(name) {
+            collect_operators(field, entries, operators);
+        }
+    };
+    match node.kind.as_str() {
+        "QUERY" => {
+            let entries = node.get_list("rtable").unwrap_or_default();
+            (CLAUSE_FIELDS.iter()).for_each(|name| collect_field(name, entries, operators));
+        }
+        "SETOPERATIONSTMT" => {
+            collect_field("larg", entries, operators);
+            operators.push(node);
+            collect_field("rarg", entries, operators);
+        }
+        "RANGETBLREF" => {
+            let number: usize = node.parse_field("rtindex").unwrap_or_default();
+            if let Some(entry) = entries.get(number.wrapping_sub(1)) {
+                collect_operators(entry, entries, operators);
+            }
+        }
+        // Its text is in a later clause. If it has an operator, the two counts then differ.
+        "TARGETENTRY" if node.parse_field("resjunk").unwrap_or(false) => {}
+        _ => (node.list_children()).for_each(|child| collect_operators(child, entries, operators)),
+    }
+}
+
+/// The text within one pair of parentheses.
+#[derive(Default)]
+struct Level {
+    /// The start of its first operand, which follows any `WITH` clause.
+    start: Option<usize>,
+    /// The index of the operator whose right operand has not ended.
+    open_index: Option<usize>,
+}
+
+/// Returns both operands of each set operator in the result of `pg_get_viewdef`. That has keywords in uppercase, and
+/// parentheses around each operand with another operator or a clause that follows it.
+fn list_operand_ranges(text: &str) -> Option<Vec<[Range<usize>; 2]>> {
+    let pattern = Regex::new(TOKEN_PATTERN).expect("the pattern is valid");
+    let (mut ranges, mut levels) = (Vec::<[Range<usize>; 2]>::new(), vec![Level::default()]);
+    let mut previous = "(";
+    for token in pattern.find_iter(text) {
+        let (word, level) = (token.as_str(), levels.last_mut()?);
+        let is_operator = matches!(word, "UNION" | "EXCEPT" | "INTERSECT");
+        if (is_operator || matches!(word, ")" | "ORDER" | "LIMIT" | "OFFSET" | "FETCH"))
+            && let Some(index) = level.open_index.take()
+        {
+            ranges[index][1].end = token.start();
+        }
+        if matches!(
+            (previous, word),
+            ("(" | ")", "(") | (_, "SELECT" | "VALUES")
+        ) {
+            level.start.get_or_insert(token.start());
+        }
+        match (previous, word) {
+            _ if is_operator => {
+                level.open_index = Some(ranges.len());
+                ranges.push([level.start?..token.start(), token.end()..text.len()]);
+            }
+            ("UNION" | "EXCEPT" | "INTERSECT", "ALL") => ranges.last_mut()?[1].start = token.end(),
+            (_, "(") => levels.push(Level::default()),
+            (_, ")") => drop(levels.pop()),
+            _ => {}
+        }
+        previous = word;
+    }
+    Some(ranges)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operands_exclude_the_clauses_of_their_query() {
+        let text = r#"WITH w(a) AS (SELECT 1 UNION SELECT 2) (SELECT ') UNION' LIMIT 1) UNION ALL SELECT "UNION" UNION ALL SELECT f(3) ORDER BY 1"#;
+        let ranges = list_operand_ranges(text).unwrap().into_iter();
+        assert_eq!(
+            Vec::from_iter(ranges.map(|sides| sides.map(|range| text[range].trim()))),
+            [
+                ["SELECT 1", "SELECT 2"],
+                ["(SELECT ') UNION' LIMIT 1)", r#"SELECT "UNION""#],
+                [
+                    r#"(SELECT ') UNION' LIMIT 1) UNION ALL SELECT "UNION""#,
+                    "SELECT f(3)"
+                ],
+            ]
+        );
+    }
+}
