@@ -11,7 +11,6 @@ import pytest
 from local_cluster import APPLICATION, KnownBugError, pause_process, run_cluster, wait_until
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LOAD7")
 def test_repeat_gets_its_own_time_for_a_slow_bank(tmp_path: Path) -> None:
     with run_cluster(tmp_path) as cluster, ThreadPoolExecutor(2) as executor:
 

@@ -90,6 +90,8 @@ pub struct SchedulerStatus {
     pub window_row_count: f64,
     /// The time from the start of a batch to its results.
     pub delay_ms: f64,
+    /// The time before its cut-off that a ready row needs, at the fastest group.
+    pub lease_ms: f64,
 }
 
 /// The pending rows of one leader's term, by a key `K` of its owner.
@@ -316,6 +318,9 @@ impl<K: Copy + Ord> Scheduler<K> {
         self.status = SchedulerStatus {
             window_row_count: load.window.estimate_max_rows(),
             delay_ms: self.pipeline.measure_delay_ms(now),
+            lease_ms: (load.groups.iter().map(|group| group.required_ms))
+                .reduce(f64::min)
+                .unwrap_or(0.0),
         };
         std::mem::take(&mut self.decisions)
     }

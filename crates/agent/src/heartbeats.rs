@@ -2,19 +2,15 @@
 
 use std::{
     mem::take,
-    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use bulwark_messages::heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
-use bulwark_types::{
-    ids::ShardId,
-    outage::{MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS},
-};
+use bulwark_types::ids::ShardId;
 use tokio::{
     runtime::Handle,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep},
 };
 
 use crate::{agent::Agent, reachability::has_replica_connection};
@@ -59,33 +55,12 @@ impl UtilizationMeter {
     }
 }
 
-/// Notices that the agent waits for a CPU. Its utilization does not show that, since a thread counts as
-/// idle until it runs.
-#[derive(Default)]
-struct StarvationMeter {
-    starved_at: Option<Instant>,
-}
-
-impl StarvationMeter {
-    /// Runs `task`, and meanwhile measures how late a timer fires.
-    async fn measure_during<T>(&mut self, task: impl Future<Output = T>) -> T {
-        let mut task = pin!(task);
-        loop {
-            let due_at = Instant::now() + Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-            let output = timeout_at(due_at, &mut task).await;
-            if due_at.elapsed() >= Duration::from_millis(MIN_OUTAGE_DELAY_MS.into()) {
-                self.starved_at = Some(Instant::now());
-            }
-            if let Ok(output) = output {
-                return output;
-            }
-        }
-    }
-
-    fn is_starved(&self) -> bool {
-        let lifetime = Duration::from_millis(MIN_SATURATED_OUTAGE_DELAY_MS.into());
-        self.starved_at
-            .is_some_and(|time| time.elapsed() < lifetime)
+/// Returns the part of `storage_delay_ms` in which the journal's thread has not worked for other requests, and which
+/// no load can therefore cause. An infinite delay stays so.
+fn subtract_queue(storage_delay_ms: u32, journal_utilization: f64) -> u32 {
+    match storage_delay_ms {
+        u32::MAX => u32::MAX,
+        delay_ms => (f64::from(delay_ms) * (1.0 - journal_utilization)) as u32,
     }
 }
 
@@ -93,7 +68,8 @@ impl StarvationMeter {
 pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
     let shard = &agent.shards[&shard_id];
     let mut meter = UtilizationMeter::new(Instant::now(), measure_busy_time());
-    let mut starvation = StarvationMeter::default();
+    let journal = &agent.contributor.journal;
+    let mut journal_meter = UtilizationMeter::new(Instant::now(), journal.get_busy_time());
     let mut unanswered_report = None;
     loop {
         let (report_id, submissions) = (unanswered_report.take()).unwrap_or_else(|| {
@@ -104,21 +80,22 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
         });
         let now = Instant::now();
         let utilization = meter.measure_utilization(now, measure_busy_time());
+        let journal_utilization = journal_meter.measure_utilization(now, journal.get_busy_time());
+        let storage_delay_ms = agent.contributor.core.delay_meter.get_delay_ms(now);
         let inbound_delay = match agent.is_isolated.load(Ordering::Relaxed) {
             true => Some(Duration::MAX),
             false => shard.reachability.get_outage_duration(now),
         };
         let inbound_delay_ms = inbound_delay.unwrap_or_default().as_millis().try_into();
         let heartbeat = Heartbeat {
-            contribution_delay_ms: (agent.contributor.core.delay_meter.get_delay_ms(now))
+            contribution_delay_ms: subtract_queue(storage_delay_ms, journal_utilization)
                 .max(inbound_delay_ms.unwrap_or(u32::MAX)),
-            is_saturated: utilization >= SATURATED_UTILIZATION || starvation.is_starved(),
+            is_saturated: utilization.max(journal_utilization) >= SATURATED_UTILIZATION,
             has_fault: agent.readiness.has_fault(),
             submissions,
             report_id,
         };
-        let request = (shard.ledger).send_heartbeat(heartbeat);
-        let result = starvation.measure_during(request).await;
+        let result = shard.ledger.send_heartbeat(heartbeat).await;
         let is_unreachable = result.is_ok() && !has_replica_connection(&agent.network, shard_id);
         (shard.reachability).record_sample(is_unreachable, Instant::now());
         match result {
@@ -140,9 +117,15 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::advance;
-
     use super::*;
+
+    #[test]
+    fn work_of_the_journal_is_no_delay_of_its_disk() {
+        for (utilization, expected_ms) in [(0.0, 3000), (0.75, 750), (1.2, 0)] {
+            assert_eq!(subtract_queue(3000, utilization), expected_ms);
+            assert_eq!(subtract_queue(u32::MAX, utilization), u32::MAX);
+        }
+    }
 
     #[test]
     fn busy_start_is_no_saturation_and_busy_interval_is() {
@@ -156,16 +139,5 @@ mod tests {
         assert!(!is_saturated(255, 25));
         assert!(is_saturated(505, 275));
         assert!(is_saturated(510, 275));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn late_timer_is_starvation_and_slow_response_is_not() {
-        let (mut meter, duration) = (StarvationMeter::default(), Duration::from_secs(5));
-        meter.measure_during(sleep(duration)).await;
-        assert!(!meter.is_starved());
-        meter.measure_during(advance(duration)).await;
-        assert!(meter.is_starved());
-        meter.measure_during(sleep(duration)).await;
-        assert!(!meter.is_starved());
     }
 }

@@ -235,8 +235,6 @@ async fn report_connections_forever(
 ) -> Infallible {
     loop {
         tokio::time::sleep(Duration::from_millis(HEARTBEAT_INTERVAL_MS)).await;
-        let is_connected = |node| network.has_inbound_connection(node, Channel::Ledger);
-        ledger.record_connections(|agent| is_connected(NodeId::Agent(agent)));
         let topology = topology.borrow().clone();
         let nodes = topology.list_endpoints().map(|(node, _)| node);
         // A stalled connection closes only after 1.5 s, which is half of the default timeout.

@@ -1,17 +1,15 @@
 //! What all batches know of each agent: whom to ask first, by which path, and how often.
 //!
-//! Invariant: an agent that fails or is silent gets calls at a fixed rate, however many batches wait for it.
+//! Invariant: an agent that fails or is down gets calls at a fixed rate, however many batches wait for it.
 
 use std::collections::BTreeMap;
 
 use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
-use bulwark_types::{
-    book::BookRecord, hold_table::AgentEpochs, ids::BankId, outage::MIN_DOWN_DELAY, time::Timestamp,
-};
+use bulwark_types::{book::BookRecord, hold_table::AgentEpochs, ids::BankId, time::Timestamp};
 
 use crate::{
     timing::{
-        BYPASS_DURATION_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_SAMPLE_COUNT,
+        BYPASS_DURATION_MS, DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_SAMPLE_COUNT,
         MAX_OPEN_CALL_COUNT, MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS,
         SILENCE_MS,
     },
@@ -60,12 +58,20 @@ impl Link {
         (self.unanswered_since).is_some_and(|time| now >= time.add_ms(SILENCE_MS))
     }
 
-    fn get_next_call_time(&self, now: Timestamp) -> Timestamp {
-        let max_count = match self.is_silent(now) {
-            true => MAX_UNANSWERED_CALL_COUNT,
-            false => MAX_OPEN_CALL_COUNT,
+    /// Returns whether the link gets only probes. A call that is held back from a slow agent would make it miss its time.
+    fn is_probing(&self, path: Path, now: Timestamp) -> bool {
+        let is_down = (self.unanswered_since).is_some_and(|time| now >= time.add_ms(DOWN_MS));
+        let max_count = match path {
+            // A paused agent would get each call twice.
+            Path::Relayed if now >= self.responded_at.add_ms(SILENCE_MS) => 1,
+            _ if is_down => MAX_UNANSWERED_CALL_COUNT,
+            _ => MAX_OPEN_CALL_COUNT,
         };
-        if self.open_call_count >= max_count {
+        self.open_call_count >= max_count
+    }
+
+    fn get_next_call_time(&self, path: Path, now: Timestamp) -> Timestamp {
+        if self.is_probing(path, now) {
             self.called_at.add_ms(SILENCE_MS)
         } else if self.is_failing(now) {
             self.called_at.add_ms(RETRY_DELAY_MS)
@@ -83,10 +89,13 @@ pub(crate) struct Agent {
     follower_number: usize,
     /// Of the last relayed response.
     proven_route: Option<Route>,
-    /// Of the last response to a call without `may_wait`.
+    /// Of the last vote on positions without `may_wait`.
     latency_ms: u64,
-    /// When the call of the last direct response was sent.
+    mean_latency_ms: Option<f64>,
+    /// When the call of the last such direct vote was sent.
     answered_call_time: Timestamp,
+    /// The highest delay that the heartbeats have shown since the call of the last vote, and when.
+    peak_delay: (u64, Timestamp),
     /// The first and the last call without `may_wait` after the last response, by any path.
     unanswered_call_times: Option<(Timestamp, Timestamp)>,
     /// The arrival and the latency of the last positions.
@@ -112,10 +121,11 @@ impl Agent {
 
     /// Returns whether the heartbeats or the calls show a fault of the agent.
     pub fn has_fault(&self, now: Timestamp) -> bool {
-        self.is_late() || self.measure_silence_ms(now) >= MIN_DOWN_DELAY.as_millis() as u64
+        self.is_late() || self.measure_silence_ms(now) >= DOWN_MS
     }
 
-    fn set_status(&mut self, status: AgentStatus) {
+    fn set_status(&mut self, status: AgentStatus, now: Timestamp) {
+        self.peak_delay = self.peak_delay.max((status.delay_ms.into(), now));
         if self.is_late() && status.delay_ms == 0 {
             self.unanswered_call_times = None;
         }
@@ -133,19 +143,30 @@ impl Agent {
         (link.unanswered_since.map_or(since, |time| time.min(since))).add_ms(SILENCE_MS)
     }
 
+    /// A vote on a later call is no progress towards the one from `asked_at`.
     pub fn is_silent(&self, asked_at: Timestamp, now: Timestamp) -> bool {
         now >= self.get_silence_time(asked_at)
+            || (self.answered_call_time > asked_at && now >= asked_at.add_ms(SILENCE_MS))
     }
 
-    /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten. The heartbeats,
-    /// whose figure is up to two intervals old, pass no such queue.
-    pub fn has_queue(&self, asked_at: Timestamp) -> bool {
-        let explained_ms = u64::from(self.status.delay_ms) * 5 / 4 + 2 * HEARTBEAT_INTERVAL_MS;
-        // A queue does not answer a much later call first.
-        let has_progressed = self.get_link(Path::Direct).responded_at > asked_at
-            && self.answered_call_time <= asked_at.add_ms(SILENCE_MS);
-        (self.status.is_saturated && !self.is_late())
-            || (self.latency_ms > explained_ms && has_progressed)
+    /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten. Any other delay is
+    /// the agent's own: a pause, a slow disk or a slow link, which its heartbeats measure.
+    pub fn has_queue(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+        let silence_ms = self.measure_silence_ms(now);
+        if self.status.is_saturated {
+            // Its heartbeats wait in the queue too. But no queue stops both them and the votes for longer than its length.
+            return silence_ms.min(self.status.delay_ms.into()) <= self.latency_ms;
+        }
+        // The heartbeats' figure is up to two intervals old.
+        let explained_ms = self.peak_delay.0 * 5 / 4 + 2 * HEARTBEAT_INTERVAL_MS;
+        self.latency_ms > explained_ms
+            && silence_ms < self.latency_ms + DOWN_MS
+            && !self.has_skipped_call(asked_at)
+    }
+
+    /// Returns whether the agent has answered a much later call than the one from `asked_at`, which no queue does.
+    fn has_skipped_call(&self, asked_at: Timestamp) -> bool {
+        self.answered_call_time > asked_at.add_ms(SILENCE_MS)
     }
 
     /// Returns how long the agent takes at least. One that has just contributed in less than its
@@ -170,21 +191,26 @@ impl Agent {
         now: Timestamp,
     ) -> Option<Timestamp> {
         if self.is_unreachable(now) {
-            Some(now)
-        } else if is_delay_shared || self.has_queue(asked_at) {
-            None
-        } else if self.is_late() {
-            Some(
-                self.get_silence_time(Timestamp::default())
-                    .min(last_hedge_time),
-            )
-        } else {
-            Some(self.get_silence_time(asked_at).min(last_hedge_time))
+            return Some(now);
         }
+        if is_delay_shared || self.has_queue(asked_at, now) {
+            return None;
+        }
+        let silence_time = self.get_silence_time(match self.is_late() {
+            true => Timestamp::default(),
+            false => asked_at,
+        });
+        // An agent that is catching up on its calls will reach this one before a copy.
+        let is_catching_up =
+            self.get_link(Path::Direct).responded_at > asked_at && !self.has_skipped_call(asked_at);
+        Some(match is_catching_up {
+            true => silence_time,
+            false => silence_time.min(last_hedge_time),
+        })
     }
 
     pub fn get_next_call_time(&self, path: Path, now: Timestamp) -> Timestamp {
-        self.get_link(path).get_next_call_time(now)
+        self.get_link(path).get_next_call_time(path, now)
     }
 
     pub fn has_responded_through(&self, route: Route, since: Timestamp) -> bool {
@@ -221,28 +247,29 @@ impl Agent {
     }
 
     /// Returns whether calls have been held back until this response.
-    pub fn record_response(
-        &mut self,
-        route: Route,
-        may_wait: bool,
-        sent_at: Timestamp,
-        now: Timestamp,
-    ) -> bool {
-        match route {
-            Route::Direct => self.answered_call_time = sent_at,
-            Route::Relayed(number) => {
-                (self.follower_number, self.proven_route) = (number, Some(route))
-            }
-        }
-        if !may_wait {
-            self.latency_ms = now.get_ms_since(sent_at);
+    pub fn record_response(&mut self, route: Route, now: Timestamp) -> bool {
+        if let Route::Relayed(number) = route {
+            (self.follower_number, self.proven_route) = (number, Some(route));
         }
         self.unanswered_call_times = None;
         let link = &mut self.links[route.get_path() as usize];
-        let was_limited = link.get_next_call_time(now) > now;
+        let was_limited = link.get_next_call_time(route.get_path(), now) > now;
         link.open_call_count -= 1;
         (link.responded_at, link.unanswered_since, link.failed_at) = (now, None, None);
         was_limited && link.open_call_count + 1 < MAX_OPEN_CALL_COUNT
+    }
+
+    /// Records a vote on positions, for a call without `may_wait`.
+    pub fn record_latency(&mut self, route: Route, sent_at: Timestamp, now: Timestamp) {
+        if route == Route::Direct {
+            self.answered_call_time = sent_at;
+        }
+        if self.peak_delay.1 < sent_at {
+            self.peak_delay = (self.status.delay_ms.into(), now);
+        }
+        self.latency_ms = now.get_ms_since(sent_at);
+        let mean = self.mean_latency_ms.get_or_insert(self.latency_ms as f64);
+        *mean += (self.latency_ms as f64 - *mean) / LATENCY_SAMPLE_COUNT;
     }
 
     pub fn record_contribution(&mut self, latency_ms: u64, now: Timestamp) {
@@ -268,7 +295,6 @@ pub(crate) struct Bank {
     pub agents: Vec<Agent>,
     pub book: BookRecord,
     pub min_hold_epochs: AgentEpochs,
-    mean_latency_ms: Option<f64>,
 }
 
 impl Default for Bank {
@@ -280,7 +306,6 @@ impl Default for Bank {
             }],
             book: BookRecord::default(),
             min_hold_epochs: AgentEpochs::default(),
-            mean_latency_ms: None,
         }
     }
 }
@@ -295,12 +320,13 @@ impl Bank {
 
     /// Returns how long one agent has before the next one is asked too.
     pub fn get_hedge_delay_ms(&self) -> u64 {
-        MIN_HEDGE_DELAY_MS + (HEDGE_LATENCY_FACTOR * self.mean_latency_ms.unwrap_or(0.0)) as u64
+        MIN_HEDGE_DELAY_MS
+            + (HEDGE_LATENCY_FACTOR * self.get_mean_latency_ms().unwrap_or(0.0)) as u64
     }
 
-    pub fn record_latency(&mut self, latency_ms: u64) {
-        let mean = self.mean_latency_ms.get_or_insert(latency_ms as f64);
-        *mean += (latency_ms as f64 - *mean) / LATENCY_SAMPLE_COUNT;
+    /// Returns that of the fastest agent that has voted.
+    fn get_mean_latency_ms(&self) -> Option<f64> {
+        (self.agents.iter().filter_map(|agent| agent.mean_latency_ms)).reduce(f64::min)
     }
 }
 
@@ -318,9 +344,13 @@ impl Banks {
         self.banks.entry(bank).or_default()
     }
 
-    pub fn apply_views(&mut self, views: &BTreeMap<BankId, BankView>) {
+    pub fn count_banks(&self) -> usize {
+        self.banks.len()
+    }
+
+    pub fn apply_views(&mut self, views: &BTreeMap<BankId, BankView>, now: Timestamp) {
         for (_, bank) in (self.banks.iter_mut()).filter(|(id, _)| !views.contains_key(id)) {
-            (bank.agents.iter_mut()).for_each(|agent| agent.set_status(DOWN_STATUS));
+            (bank.agents.iter_mut()).for_each(|agent| agent.set_status(DOWN_STATUS, now));
         }
         let mut late_count = 0;
         for (&id, view) in views {
@@ -329,13 +359,13 @@ impl Banks {
             let agent_count = bank.agents.len().max(view.agents.len());
             bank.agents.resize_with(agent_count, Agent::default);
             for (index, agent) in bank.agents.iter_mut().enumerate() {
-                agent.set_status(view.agents.get(index).copied().unwrap_or(DOWN_STATUS));
+                agent.set_status(view.agents.get(index).copied().unwrap_or(DOWN_STATUS), now);
             }
             late_count += usize::from(bank.agents.iter().all(Agent::is_late));
         }
         self.is_lateness_widespread = 2 * late_count >= views.len();
         let mut latencies =
-            Vec::from_iter(self.banks.values().filter_map(|bank| bank.mean_latency_ms));
+            Vec::from_iter(self.banks.values().filter_map(Bank::get_mean_latency_ms));
         latencies.sort_by(f64::total_cmp);
         self.median_latency_ms = match latencies.len() {
             0..3 => 0.0,
@@ -343,9 +373,10 @@ impl Banks {
         };
     }
 
-    /// Returns whether all banks are so slow that a silence of `duration_ms` shows a full link and no fault.
-    pub fn is_usual_silence(&self, duration_ms: u64) -> bool {
+    /// Returns the delay below which a bank is as slow as all others, so that the cause is the leader or its link.
+    /// It is 0 while the banks are prompt.
+    pub fn get_usual_silence_ms(&self) -> u64 {
         let usual_ms = (HEDGE_LATENCY_FACTOR * self.median_latency_ms) as u64;
-        usual_ms > duration_ms.max(SILENCE_MS)
+        if usual_ms > SILENCE_MS { usual_ms } else { 0 }
     }
 }

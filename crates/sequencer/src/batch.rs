@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub history_complete_since: Timestamp,
     pub retention_ms: Option<u64>,
     pub is_overloaded: bool,
+    /// The time before its cut-off that a ready row needs.
+    pub lease_ms: u64,
     /// Until then the leader reads the votes that arrived during its pause.
     pub resumption_end: Timestamp,
 }
@@ -333,9 +335,6 @@ impl Batch {
             context
                 .groups
                 .record_usable_group(self.header.group, source.bank);
-            if !call.may_wait {
-                bank.record_latency(now.get_ms_since(call.sent_at));
-            }
             bank.agents[usize::from(call.agent.index)].set_bypassed(false, now);
             for index in source.list_bypassed_agents(call.agent.index) {
                 bank.agents[usize::from(index)].set_bypassed(true, now);
@@ -368,7 +367,7 @@ impl Batch {
     pub fn poll_changes(&mut self, context: &mut Context, now: Timestamp) -> Changes {
         let mut changes = Changes::default();
         let mut next_time = now.add_ms(RECHECK_INTERVAL_MS);
-        let is_congested = (context.banks).is_usual_silence(now.get_ms_since(self.formed_at));
+        let is_congested = now.get_ms_since(self.formed_at) < context.banks.get_usual_silence_ms();
         for index in self.list_decidable_rows(context, now).iter() {
             match self.decide_row(index, context, now) {
                 Progress::Ended(outcome) => {
@@ -444,8 +443,11 @@ impl Batch {
     fn decide_row(&mut self, index: usize, context: &mut Context, now: Timestamp) -> Progress {
         let (is_overloaded, is_widespread) =
             (context.is_overloaded, context.banks.is_lateness_widespread);
-        let is_overload_cause =
-            |agent: &Agent| is_overloaded && (is_widespread || !agent.has_fault(now));
+        let usual_silence_ms = context.banks.get_usual_silence_ms();
+        let is_overload_cause = |agent: &Agent| {
+            (is_overloaded && (is_widespread || !agent.has_fault(now)))
+                || agent.get_known_delay_ms(now) < usual_silence_ms
+        };
         let absences = Vec::from_iter(
             (self.sources.values())
                 .filter(|source| source.uncounted_rows.contains(index))
@@ -463,6 +465,8 @@ impl Batch {
             row: &entry.row,
             group,
             absences: &absences,
+            lease_ms: context.lease_ms,
+            bank_count: context.banks.count_banks(),
             is_resuming: now < context.resumption_end.min(entry.row.get_header().deadline),
             now,
         };

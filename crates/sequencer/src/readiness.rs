@@ -1,12 +1,13 @@
 //! Decides a row that lacks some inputs. `docs/concepts/consortium-checks.md` has the rules.
 //!
-//! Invariant: a bank is missing only if each of its agents has reported an outage, is late by its heartbeats, or
-//! has left the leader's calls unanswered for the whole collection time. Neither a refusal nor an overload makes it missing.
+//! Invariant: a bank is missing only if each of its agents has reported an outage, or has a measured delay of the
+//! row's whole collection time that is no queue. Neither a refusal nor an overload makes it missing.
 
 use bulwark_admission::Refusal;
 use bulwark_messages::{
     agent_api::{ContributionFailure, ContributionFailureReason},
     batch_api::RowFailure,
+    heartbeat::HEARTBEAT_INTERVAL_MS,
 };
 use bulwark_types::{
     batch::InputKind,
@@ -19,7 +20,9 @@ use crate::{
     groups::{Exclusion, Groups},
     row::{Row, RowError},
     source::Absence,
-    timing::{EVALUATION_MS, EXTENSION_DIVISOR, MAX_LATE_BANK_WAIT_MS, MIN_LATE_BANK_WAIT_MS},
+    timing::{
+        DOWN_MS, EVALUATION_MS, EXTENSION_DIVISOR, MAX_LATE_BANK_WAIT_MS, MIN_LATE_BANK_WAIT_MS,
+    },
     vote::is_lateness,
 };
 
@@ -50,7 +53,7 @@ pub(crate) struct Wait {
     pub omission_time: Timestamp,
     /// The banks have had their whole collection time, or the row has no more.
     end: Timestamp,
-    /// The end for a bank whose absence the heartbeats do not confirm.
+    /// The end for a bank that is connected, or whose absence is not confirmed.
     pub extended_end: Timestamp,
     /// Set once only late banks remain.
     late_bank_end: Option<Timestamp>,
@@ -59,8 +62,7 @@ pub(crate) struct Wait {
 impl Wait {
     pub fn new(row: &Row, now: Timestamp) -> Self {
         let (deadline, collection_ms) = (row.get_header().deadline, row.get_collection_ms());
-        let arrived_at = deadline.subtract_ms(row.submission.timeout_ms.into());
-        let end = now.add_ms(collection_ms);
+        let (end, extension_ms) = (now.add_ms(collection_ms), collection_ms / EXTENSION_DIVISOR);
         let [omission_time, end, extended_end] = match row.saved_job {
             Some(_) => [
                 row.cutoff.subtract_ms(EVALUATION_MS),
@@ -68,9 +70,9 @@ impl Wait {
                 row.cutoff,
             ],
             None => [
-                arrived_at.add_ms(collection_ms).min(end),
+                row.get_arrival_time().add_ms(collection_ms).min(end),
                 end.min(deadline),
-                end.add_ms(collection_ms / EXTENSION_DIVISOR).min(deadline),
+                end.add_ms(extension_ms).min(deadline),
             ],
         };
         Self {
@@ -109,6 +111,10 @@ pub(crate) struct OpenRow<'a> {
     pub absences: &'a [Absence<'a>],
     /// Whether the leader has just been paused, and may not have read all votes.
     pub is_resuming: bool,
+    /// The time before its cut-off that a ready row needs.
+    pub lease_ms: u64,
+    /// The shard's banks, asked or not.
+    pub bank_count: usize,
     pub now: Timestamp,
 }
 
@@ -130,7 +136,12 @@ impl OpenRow<'_> {
                 Effect::Ends(outcome) => return Progress::Ended(outcome),
             }
         }
-        let mut times = vec![wait.omission_time, wait.end, wait.extended_end];
+        let mut times = vec![
+            wait.omission_time,
+            self.compute_extended_omission_time(wait),
+            wait.end,
+            wait.extended_end,
+        ];
         if awaited.is_empty() || missing.len() > max_count {
             let outage_count = missing
                 .iter()
@@ -157,7 +168,7 @@ impl OpenRow<'_> {
                 return Progress::Ended(Outcome::Failed(self.build_error(&awaited, wait)));
             }
         }
-        let is_outage = count_banks(&awaited) <= max_count.max(1)
+        let is_outage = 2 * count_banks(&awaited) < self.bank_count.max(3)
             || (awaited.iter()).all(|absence| absence.is_unreachable || self.is_down(absence));
         Progress::Waiting {
             until: (times.into_iter().filter(|&time| time > now).min())
@@ -168,9 +179,22 @@ impl OpenRow<'_> {
         }
     }
 
+    /// Returns from when a late bank is left out that is connected, and so may be running. It leaves twice
+    /// `lease_ms`, since the rows that have waited for one bank become ready at once.
+    fn compute_extended_omission_time(&self, wait: &Wait) -> Timestamp {
+        (self
+            .row
+            .cutoff
+            .subtract_ms(2 * self.lease_ms)
+            .min(wait.extended_end))
+        .max(wait.omission_time)
+    }
+
     /// Returns whether the agents without an answer were known to be too late when the batch was formed.
     fn is_down(&self, absence: &Absence) -> bool {
-        !absence.has_all_answers && absence.known_delay_ms > self.row.get_collection_ms()
+        let extension_ms = HEARTBEAT_INTERVAL_MS * u64::from(!absence.is_unreachable);
+        !absence.has_all_answers
+            && absence.known_delay_ms > self.row.get_collection_ms() + extension_ms
     }
 
     fn find_effect(
@@ -219,15 +243,25 @@ impl OpenRow<'_> {
             }
             _ => {}
         }
-        let min_delay_ms = compute_collection_time_ms(header.deadline.get_ms_since(now));
-        let min_silence_ms = match is_new {
-            true => self.row.get_collection_ms(),
-            false => min_delay_ms,
+        let collection_ms = self.row.get_collection_ms();
+        // An agent that has failed, or a job that can no longer be refused, leaves no better answer to wait for.
+        let (min_delay_ms, min_silence_ms, omission_time) = match (is_new, absence.is_unreachable) {
+            (true, false) => (
+                collection_ms,
+                // Under load, a running agent can leave its calls unanswered for a short timeout.
+                collection_ms.max(DOWN_MS),
+                self.compute_extended_omission_time(wait),
+            ),
+            _ => {
+                let delay_ms = compute_collection_time_ms(header.deadline.get_ms_since(now));
+                let silence_ms = if is_new { collection_ms } else { delay_ms };
+                (delay_ms, silence_ms, wait.omission_time)
+            }
         };
         let is_confirmed = absence.delay_ms >= min_delay_ms.max(MIN_OUTAGE_DELAY_MS.into())
             || absence.silence_ms >= min_silence_ms.max(MIN_OUTAGE_DELAY_MS.into())
             || (bank == header.submitter && now >= wait.end && !absence.has_outdated_book);
-        let has_waited = now >= wait.omission_time
+        let has_waited = now >= omission_time
             || (is_new && (absence.has_all_answers || (skips_down_banks && self.is_down(absence))));
         match is_confirmed && has_waited && !absence.is_busy {
             true => Effect::Missing,

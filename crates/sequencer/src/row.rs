@@ -68,6 +68,24 @@ pub enum RowError {
 }
 
 impl Row {
+    /// Returns whether this row, which has waited for the row of `first` with the same key, ends with that row's
+    /// `error`. It does not while it has more time than that row had.
+    pub fn shares_error(&self, first: &JobHeader, error: &RowError, now: Timestamp) -> bool {
+        let header = self.get_header();
+        // Only the first request's salt opens its retry delay.
+        let has_retry_delay =
+            matches!(error, RowError::Contributor(_, failure) if failure.retry_delay.is_some());
+        header.request_digest == first.request_digest
+            && !has_retry_delay
+            && (header.deadline <= first.deadline
+                || now >= self.get_arrival_time().add_ms(self.get_collection_ms()))
+    }
+
+    /// Returns when the request has reached its agent.
+    pub(crate) fn get_arrival_time(&self) -> Timestamp {
+        (self.get_header().deadline).subtract_ms(self.submission.timeout_ms.into())
+    }
+
     pub(crate) fn get_header(&self) -> &JobHeader {
         &self.submission.header
     }

@@ -138,6 +138,7 @@ impl<K: Copy + Ord> Sequencer<K> {
                 history_complete_since: Timestamp::default(),
                 retention_ms: None,
                 is_overloaded: false,
+                lease_ms: 0,
                 resumption_end: Timestamp::default(),
             },
             scheduler: Scheduler::default(),
@@ -163,7 +164,7 @@ impl<K: Copy + Ord> Sequencer<K> {
         let context = &mut self.context;
         (context.history_complete_since, context.retention_ms) =
             (view.history_complete_since, view.retention_ms);
-        context.banks.apply_views(&view.banks);
+        context.banks.apply_views(&view.banks, now);
         context.groups.apply_views(view.groups, now);
     }
 
@@ -240,7 +241,10 @@ impl<K: Copy + Ord> Sequencer<K> {
         match &vote {
             None => agent.record_failure(call.route.get_path(), call.sent_at, now),
             Some(vote) => {
-                has_recovered = agent.record_response(call.route, call.may_wait, call.sent_at, now);
+                has_recovered = agent.record_response(call.route, now);
+                if call.kind == InputKind::Positions && !call.may_wait {
+                    agent.record_latency(call.route, call.sent_at, now);
+                }
                 if call.kind == InputKind::Positions
                     && list_failed_rows(&vote.failures) != call.rows
                 {
@@ -311,6 +315,7 @@ impl<K: Copy + Ord> Sequencer<K> {
         let decisions = self.scheduler.poll_decisions(supplies, is_permitted, now);
         let status = self.scheduler.get_status();
         self.context.metrics.record_status(status);
+        self.context.lease_ms = status.lease_ms as u64;
         if tracing::enabled!(target: "batch_timeline", tracing::Level::DEBUG) {
             self.log_scheduler_state(supplies, now);
         }
@@ -373,7 +378,7 @@ impl<K: Copy + Ord> Sequencer<K> {
         };
         let demand = RowDemand {
             bank: row.get_header().submitter,
-            received_at: (row.get_header().deadline).subtract_ms(row.submission.timeout_ms.into()),
+            received_at: row.get_arrival_time(),
             cutoff: row.cutoff,
             block_count: row.block_count,
             contributor_count: row.get_header().contributors.len(),

@@ -315,11 +315,7 @@ impl Source {
     /// Returns the rows for which the first agent shows no sign of a fault.
     pub fn list_expected_rows(&self, bank: &Bank, now: Timestamp) -> RowSet {
         let exchange = &self.exchanges[0];
-        match is_stalled(
-            exchange,
-            &bank.agents[usize::from(exchange.agent_index)],
-            now,
-        ) {
+        match self.is_stalled(&bank.agents[usize::from(exchange.agent_index)], now) {
             true => RowSet::default(),
             false => self.uncounted_rows - list_failed_rows(&exchange.failures),
         }
@@ -363,22 +359,24 @@ impl Source {
                 absence.silence_ms =
                     (absence.silence_ms).min(silence_ms.max(agent.measure_silence_ms(now)));
                 absence.is_busy |= !agent.is_unreachable(now)
-                    && (agent.has_queue(exchange.asked_at.unwrap_or(now))
+                    && (agent.has_queue(exchange.asked_at.unwrap_or(now), now)
                         || is_overload_cause(agent));
             }
             if failure.is_none() {
                 absence.has_all_answers = false;
                 absence.has_outdated_book |= exchange.outdated_book_count > 0;
-                absence.is_stalled &= is_stalled(exchange, agent, now);
+                absence.is_stalled &= self.is_stalled(agent, now);
                 absence.is_unreachable &= agent.is_unreachable(now);
             }
         }
         absence
     }
-}
 
-fn is_stalled(exchange: &Exchange, agent: &Agent, now: Timestamp) -> bool {
-    let asked_at = exchange.asked_at.unwrap_or(now);
-    agent.is_unreachable(now)
-        || ((agent.is_late() || agent.is_silent(asked_at, now)) && !agent.has_queue(asked_at))
+    /// Returns whether fewer calls would not make `agent` answer sooner. Its silence counts from the bank's first call.
+    fn is_stalled(&self, agent: &Agent, now: Timestamp) -> bool {
+        let asked_at = self.exchanges[0].asked_at.unwrap_or(now);
+        agent.is_unreachable(now)
+            || ((agent.is_late() || agent.is_silent(asked_at, now))
+                && !agent.has_queue(asked_at, now))
+    }
 }

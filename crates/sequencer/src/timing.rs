@@ -1,7 +1,7 @@
 //! The collection's durations, in milliseconds, and its limits.
 
 use bulwark_admission::SILENT_BANK_MS;
-use bulwark_types::outage::MIN_OUTAGE_DELAY_MS;
+use bulwark_types::outage::{MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS};
 
 /// The owner replaces a view of this age before it polls.
 pub const VIEW_LIFETIME_MS: u64 = 20;
@@ -11,6 +11,8 @@ pub const RETRY_DELAY_MS: u64 = 40;
 pub const ENVELOPE_TIMEOUT_MS: u64 = 1000;
 /// An agent without any response for this long is silent.
 pub(crate) const SILENCE_MS: u64 = SILENT_BANK_MS;
+/// An agent without any response for this long is down.
+pub(crate) const DOWN_MS: u64 = MIN_DOWN_DELAY.as_millis() as u64;
 /// A call stays open this long after its rows' end, since a late response tells a queue from an outage.
 pub(crate) const LATE_RESPONSE_MS: u64 = 10_000;
 /// How often a waiting batch looks at the agents' delays.
@@ -28,7 +30,7 @@ pub(crate) const BYPASS_DURATION_MS: u64 = 3000;
 /// So a bank that has just recovered, or that only the leader cannot hear, still contributes.
 pub(crate) const MIN_LATE_BANK_WAIT_MS: u64 = 10;
 pub(crate) const MAX_LATE_BANK_WAIT_MS: u64 = 50;
-/// A bank whose absence the heartbeats do not confirm gets this fraction of the collection time on top.
+/// A bank that is connected, or whose absence is not confirmed, gets this fraction of the collection time on top.
 pub(crate) const EXTENSION_DIVISOR: u64 = 6;
 /// The longest wait for named contributors.
 pub(crate) const MAX_NAMED_COLLECTION_MS: u64 = 10_000;
@@ -44,9 +46,9 @@ pub(crate) const MAX_PAUSE_EXTENSION_MS: u64 = 100;
 /// How long rows avoid a group that one of their banks cannot use.
 pub(crate) const UNUSABLE_GROUP_LIFETIME_MS: u64 = 5000;
 
-/// With this many open calls, a silent agent gets one further call in each [`SILENCE_MS`].
+/// With this many open calls, an agent that is down gets one further call in each [`SILENCE_MS`].
 pub(crate) const MAX_UNANSWERED_CALL_COUNT: usize = 64;
-/// The same for an agent that responds.
+/// The same for any other agent.
 pub(crate) const MAX_OPEN_CALL_COUNT: usize = 1024;
 
 const _: () = {

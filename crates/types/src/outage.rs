@@ -8,9 +8,6 @@ pub use crate::subject::get_max_missing_count;
 pub const MIN_OUTAGE_DELAY_MS: u32 = 250;
 /// The whole collection time of a default job. An agent with this delay is down.
 pub const MIN_DOWN_DELAY: Duration = Duration::from_secs(2);
-/// A saturated agent's delay is a queue, which admission control shortens. It is always an outage from this
-/// value on, which allows for a heartbeat that passes that queue several times.
-pub const MIN_SATURATED_OUTAGE_DELAY_MS: u32 = 4000;
 
 /// Returns the part of a job's `timeout_ms` in which the banks must answer.
 pub fn compute_collection_time_ms(timeout_ms: u64) -> u64 {

@@ -39,6 +39,8 @@ struct Status {
     is_opening: bool,
     /// The start of the file operation in progress.
     busy_since: Option<Instant>,
+    /// The total time in operations, without syncs and maintenance.
+    busy_time: Duration,
     /// Why the journal was last closed, until it is open again.
     error: Option<String>,
 }
@@ -124,7 +126,9 @@ impl Worker {
         }
         let mut replies = Vec::new();
         for operation in operations {
+            let started_at = Instant::now();
             replies.push(operation(journal)?);
+            self.status.lock().busy_time += started_at.elapsed();
         }
         journal.sync_rows()?;
         replies.into_iter().for_each(|reply| _ = reply.send(()));
@@ -214,6 +218,11 @@ impl JournalThread {
         operation: impl FnOnce(&mut Journal) -> Result<T, JournalError> + Send + 'static,
     ) -> Result<T, JournalUnavailable> {
         Ok(self.run_operation(operation).await?.0)
+    }
+
+    /// Returns the total time that the thread has spent in operations, without syncs and maintenance.
+    pub fn get_busy_time(&self) -> Duration {
+        self.status.lock().busy_time
     }
 
     /// Returns why no request can be recorded.

@@ -9,7 +9,7 @@ use bulwark_messages::heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
 use bulwark_sequencer::AgentStatus;
 use bulwark_types::{
     ids::AgentId,
-    outage::{MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS},
+    outage::{MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS},
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -18,10 +18,6 @@ use super::Ledger;
 
 /// The time from a heartbeat to the next probe. An outage is noticed at most this late.
 const PROBE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-/// A saturated agent's queue explains a delay of up to this multiple of its recent ones.
-const QUEUE_GROWTH_FACTOR: u32 = 3;
-/// The time constant of `Probe::peak_delay_ms`, in heartbeats.
-const PEAK_HEARTBEAT_COUNT: u32 = 16;
 
 /// The leader's measurements in one term. They are in memory, so a new leader starts without any.
 pub(super) struct BankProbes {
@@ -36,8 +32,6 @@ struct Probe {
     sent_at: Instant,
     /// The last round trip, plus the `contribution_delay_ms` that the agent reported with it.
     delay_ms: u32,
-    /// The highest recent `delay_ms`.
-    peak_delay_ms: u32,
     is_saturated: bool,
 }
 
@@ -63,7 +57,6 @@ impl BankProbes {
             sent_at: self.started_at,
             is_saturated: false,
             delay_ms: 0,
-            peak_delay_ms: 0,
         })
     }
 
@@ -85,8 +78,6 @@ impl BankProbes {
                 now
             },
             delay_ms,
-            peak_delay_ms: (probe.peak_delay_ms - probe.peak_delay_ms / PEAK_HEARTBEAT_COUNT)
-                .max(delay_ms.min(MIN_SATURATED_OUTAGE_DELAY_MS)),
             is_saturated: heartbeat.is_saturated,
         };
         probe.sent_at
@@ -97,23 +88,16 @@ impl BankProbes {
         self.get_probe(agent).sent_at = now;
     }
 
-    /// An agent without a connection has no heartbeat in a queue, so its saturation excuses no silence.
-    fn record_connections(&mut self, is_connected: impl Fn(AgentId) -> bool) {
-        for (&agent, probe) in &mut self.probes {
-            probe.is_saturated = probe.is_saturated && is_connected(agent);
-        }
-    }
-
     /// Returns how long `agent` takes to answer, at least.
     fn get_delay_ms(&mut self, agent: AgentId, now: Instant) -> u32 {
         let probe = self.get_probe(agent);
-        let delay_ms = probe.delay_ms.max(convert_to_ms(now - probe.sent_at));
-        let max_queue_delay_ms = (QUEUE_GROWTH_FACTOR * probe.peak_delay_ms)
-            .clamp(convert_to_ms(MIN_DOWN_DELAY), MIN_SATURATED_OUTAGE_DELAY_MS);
-        match probe.is_saturated && delay_ms < max_queue_delay_ms {
-            true => 0,
-            false => delay_ms,
-        }
+        probe.delay_ms.max(convert_to_ms(now - probe.sent_at))
+    }
+
+    /// Returns whether `agent` seems to have stopped. A saturated one has a queue instead, until it is down.
+    pub(super) fn is_late(&mut self, agent: AgentId, now: Instant) -> bool {
+        let status = self.get_status(agent, now);
+        status.delay_ms > 0 && (!status.is_saturated || self.is_down(agent, now))
     }
 
     /// Returns whether `agent` is too late for a job with the default timeout.
@@ -133,14 +117,16 @@ impl BankProbes {
         }
     }
 
-    /// Returns the delay of each of `agents` that has one of at least [`MIN_OUTAGE_DELAY_MS`].
+    /// Returns the delay of each of `agents` that is late.
     pub(super) fn list_late_agents(
         &mut self,
         agents: impl Iterator<Item = AgentId>,
         now: Instant,
     ) -> Vec<(AgentId, u32)> {
-        (agents.map(|agent| (agent, self.get_delay_ms(agent, now))))
-            .filter(|&(_, delay_ms)| delay_ms >= MIN_OUTAGE_DELAY_MS)
+        agents
+            .filter_map(|agent| {
+                (self.is_late(agent, now)).then_some((agent, self.get_delay_ms(agent, now)))
+            })
             .collect()
     }
 }
@@ -153,11 +139,6 @@ impl Ledger {
             *probes = BankProbes::new(term, Instant::now());
         }
         probes
-    }
-
-    /// Records which agents have a connection to this replica.
-    pub(crate) fn record_connections(&self, is_connected: impl Fn(AgentId) -> bool) {
-        self.lock_probes().record_connections(is_connected);
     }
 }
 
@@ -211,51 +192,14 @@ mod tests {
         );
     }
 
-    fn measure_silence_after_saturation(is_connected: bool) -> u32 {
-        let (start, agent) = (Instant::now(), BankId(1).into());
-        let mut probes = BankProbes::new(1, start);
-        let due_at = probes.record_heartbeat(agent, &build_heartbeat(0, true), start);
-        probes.record_connections(|_| is_connected);
-        probes.get_delay_ms(agent, due_at + MIN_DOWN_DELAY)
-    }
-
     #[test]
-    fn saturated_agent_that_loses_its_connection_is_late() {
-        assert_eq!(measure_silence_after_saturation(false), 2000);
-    }
-
-    #[test]
-    fn saturated_agent_that_is_paused_is_late() {
-        assert_eq!(
-            measure_silence_after_saturation(true),
-            2000,
-            "a pause is taken for a queue"
-        );
-    }
-
-    #[test]
-    fn prompt_heartbeat_of_a_starved_agent_does_not_end_its_tolerance() {
-        let (mut now, agent) = (Instant::now(), BankId(1).into());
-        let mut probes = BankProbes::new(1, now);
-        now = probes.record_heartbeat(agent, &build_heartbeat(1500, true), now);
-        for (heartbeat_count, expected_ms) in [(1, 0), (16, 3000)] {
-            for _ in 0..heartbeat_count {
-                now = probes.record_heartbeat(agent, &build_heartbeat(0, true), now);
-            }
-            let delay_ms = probes.get_delay_ms(agent, now + Duration::from_secs(3));
-            assert_eq!(delay_ms, expected_ms);
-        }
-    }
-
-    #[test]
-    fn saturated_agent_is_late_only_beyond_the_delay_of_a_queue() {
+    fn saturated_agent_is_late_only_once_it_is_down_and_its_status_has_its_delay() {
         let (start, agent) = (Instant::now(), BankId(1).into());
         let at = |milliseconds| start + Duration::from_millis(milliseconds);
         let mut probes = BankProbes::new(1, start);
-        probes.record_heartbeat(agent, &build_heartbeat(900, true), at(1500));
-        assert_eq!(probes.get_delay_ms(agent, at(5400)), 0);
-        assert_eq!(probes.get_delay_ms(agent, at(5500)), 4000);
-        probes.record_heartbeat(agent, &build_heartbeat(0, true), at(6500));
-        assert_eq!(probes.get_delay_ms(agent, at(6500)), 5000);
+        probes.record_heartbeat(agent, &build_heartbeat(0, true), at(1500));
+        assert_eq!(probes.get_status(agent, at(3499)).delay_ms, 1999);
+        assert!(!probes.is_late(agent, at(3499)));
+        assert!(probes.is_late(agent, at(3500)));
     }
 }

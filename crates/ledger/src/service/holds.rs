@@ -65,7 +65,7 @@ impl Ledger {
         let (topology, now) = ((self.get_view)().topology, Instant::now());
         let mut probes = self.lock_probes();
         page.late_agent_mask = (topology.list_bank_agents(bank))
-            .map(|agent| u8::from(probes.get_status(agent, now).delay_ms > 0) << agent.index)
+            .map(|agent| u8::from(probes.is_late(agent, now)) << agent.index)
             .sum();
         Ok(page)
     }

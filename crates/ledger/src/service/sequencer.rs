@@ -80,8 +80,8 @@ struct Requests {
     proposed_at: Option<Timestamp>,
     checked_sequence: u64,
     responder: oneshot::Sender<CheckOutcome>,
-    /// The later requests of its key, each with whether it has the same `request_digest`.
-    repeats: Vec<(oneshot::Sender<CheckOutcome>, bool)>,
+    /// The later requests of its key.
+    repeats: Vec<(oneshot::Sender<CheckOutcome>, Row)>,
 }
 
 struct PendingJob {
@@ -254,16 +254,13 @@ impl<'a> Leadership<'a> {
             checked_sequence,
             responder,
         } = request;
-        let header = &row.submission.header;
-        let key = JobKey::from_submission(header);
+        let key = JobKey::from_submission(&row.submission.header);
         if let Some(PendingJob {
             requests: Some(requests),
             ..
         }) = self.jobs.get_mut(&key)
         {
-            let is_same_request =
-                requests.submission.header.request_digest == header.request_digest;
-            return requests.repeats.push((responder, is_same_request));
+            return requests.repeats.push((responder, row));
         }
         // An earlier request of the key can have been saved since the lookup.
         if self.jobs.contains_key(&key)
@@ -317,15 +314,9 @@ impl<'a> Leadership<'a> {
         let Some((requests, outcome)) = requests.zip(outcome) else {
             return;
         };
-        for (responder, is_same_request) in requests.repeats {
-            let is_shared = is_same_request
-                && match &outcome {
-                    // Only the first request's salt opens its retry delay.
-                    CheckOutcome::Refused(RowError::Contributor(_, failure)) => {
-                        failure.retry_delay.is_none()
-                    }
-                    outcome => matches!(outcome, CheckOutcome::Refused(_)),
-                };
+        for (responder, repeat) in requests.repeats {
+            let is_shared = matches!(&outcome, CheckOutcome::Refused(error)
+                if repeat.shares_error(&requests.submission.header, error, self.now));
             drop(responder.send(if is_shared {
                 outcome.clone()
             } else {

@@ -179,6 +179,23 @@ fn malformed_vote_fails_only_the_rows_that_ask_its_bank() {
 }
 
 #[test]
+fn repeat_shares_an_error_only_once_it_has_had_as_much_time_as_the_first_request() {
+    let mut world = World::new(1, 1);
+    let first = world.build_row(SUBMITTER, &[LENDER], TIMEOUT_MS);
+    world.time_ms = 1700;
+    let repeat = world.build_row(SUBMITTER, &[LENDER], TIMEOUT_MS);
+    let error = bulwark_sequencer::RowError::Contributor(LENDER, build_cause(Reason::NoAnswer));
+    for (row, time_ms, expected) in [
+        (&first, 100, true),
+        (&repeat, COLLECTION_MS, false),
+        (&repeat, 1700 + COLLECTION_MS, true),
+    ] {
+        let is_shared = row.shares_error(&first.submission.header, &error, START.add_ms(time_ms));
+        assert_eq!(is_shared, expected, "time_ms is {time_ms}");
+    }
+}
+
+#[test]
 fn rows_with_other_lenders_get_another_batch() {
     let mut world = World::new(1, 1);
     let earlier = world.submit_check();

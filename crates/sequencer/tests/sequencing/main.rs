@@ -8,4 +8,5 @@ mod isolation;
 mod missing_banks;
 mod random_faults;
 mod saved_jobs;
+mod slow_banks;
 mod world;

@@ -17,10 +17,10 @@ fn build_failing_world(failures: Vec<RowFailure>) -> World {
 }
 
 #[test]
-fn silent_bank_gets_two_thirds_of_the_timeout_until_it_is_known_to_be_down() {
+fn silent_bank_gets_seven_ninths_of_the_timeout_until_it_is_known_to_be_down() {
     let mut world = World::new(2, 1);
     world.pause_banks(&[LENDER], 1);
-    for expected_ms in [COLLECTION_MS, 2 * LATENCY_MS] {
+    for expected_ms in [EXTENDED_COLLECTION_MS, 2 * LATENCY_MS] {
         let (duration_ms, result) = world.run_check();
         assert_eq!(
             (duration_ms, list_missing_banks(result)),
@@ -29,7 +29,7 @@ fn silent_bank_gets_two_thirds_of_the_timeout_until_it_is_known_to_be_down() {
     }
     assert_eq!(
         world.run_row(world.build_row(SUBMITTER, &[], 60_000)).0,
-        40_000
+        46_666
     );
     let (duration_ms, result) = world.run_row(world.build_row(SUBMITTER, &[LENDER], 60_000));
     assert_eq!(
@@ -43,7 +43,7 @@ fn silent_bank_with_prompt_heartbeats_is_missing_after_its_whole_time_and_return
     let mut world = World::new(1, 1);
     world.pause_banks(&[LENDER], 0);
     world.get_status = Box::new(|_, _| build_status(0));
-    for expected_ms in [COLLECTION_MS, 2 * LATENCY_MS] {
+    for expected_ms in [EXTENDED_COLLECTION_MS, 2 * LATENCY_MS] {
         let (duration_ms, result) = world.run_check();
         assert_eq!(
             (duration_ms, list_missing_banks(result)),
@@ -60,7 +60,7 @@ fn bank_that_votes_and_has_prompt_heartbeats_is_never_missing() {
     let (duration_ms, result) = build_failing_world(vec![RowFailure::Deferred]).run_check();
     assert_eq!(
         (duration_ms, expect_contributor_error(result)),
-        (COLLECTION_MS * 7 / 6, (LENDER, Reason::NoAnswer))
+        (EXTENDED_COLLECTION_MS, (LENDER, Reason::NoAnswer))
     );
 }
 
@@ -221,14 +221,21 @@ fn agent_that_is_the_bottleneck_causes_refusals_and_neither_failures_nor_incompl
 fn bank_that_dies_under_load_causes_no_refusal() {
     let mut world = World::new(1, 20);
     world.pause_banks(&[LENDER], 0);
-    for time_ms in (0..3000).step_by(2) {
+    for time_ms in (0..4500).step_by(2) {
         world.run_until(time_ms);
         world.submit_check();
     }
     world.run_until_answered();
-    // Both paths are silent after 500 ms, and each then has four calls in a second.
+    // Each path then has four calls in a second, and the relayed one from the start.
+    let relayed_count = world.count_calls(|exchange| {
+        exchange.route != bulwark_sequencer::Route::Direct && exchange.time_ms < 2000
+    });
+    assert!(
+        (1..=2 * 4).contains(&relayed_count),
+        "relayed_count is {relayed_count}"
+    );
     let call_count = world.count_calls(|exchange| {
-        exchange.agent.bank == LENDER && (500..2500).contains(&exchange.time_ms)
+        exchange.agent.bank == LENDER && (2000..4000).contains(&exchange.time_ms)
     });
     assert!(
         (1..=2 * 2 * 4).contains(&call_count),

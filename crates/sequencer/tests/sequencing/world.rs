@@ -31,6 +31,8 @@ pub const START: Timestamp = Timestamp(1_800_000_000_000);
 pub const LATENCY_MS: u64 = 20;
 pub const TIMEOUT_MS: u32 = 3000;
 pub const COLLECTION_MS: u64 = 2000;
+/// For a bank that is connected.
+pub const EXTENDED_COLLECTION_MS: u64 = 2333;
 pub const SUBMITTER: BankId = BankId(0);
 /// The bank to which most tests give a fault.
 pub const LENDER: BankId = BankId(7);

@@ -1,0 +1,161 @@
+//! Both sides of the rule for a slow bank: no load excludes it, and its own delay causes no refusal.
+
+use std::collections::BTreeMap;
+
+use bulwark_sequencer::{AgentStatus, RowError};
+
+use crate::world::*;
+
+/// Submits a check every `interval_ms` until `end_ms`, and returns how many have each outcome.
+fn run_load(mut world: World, interval_ms: usize, end_ms: u64) -> BTreeMap<&'static str, usize> {
+    for time_ms in (0..end_ms).step_by(interval_ms) {
+        world.run_until(time_ms);
+        world.submit_check();
+    }
+    world.run_until_answered();
+    let mut counts = BTreeMap::new();
+    for answer in world.answers.into_values() {
+        let outcome = match answer.result {
+            Ok(header) if header.get_missing_contributors().is_empty() => "complete",
+            Ok(_) => "incomplete",
+            Err(RowError::Overloaded(_)) => "429",
+            Err(_) => "failed",
+        };
+        *counts.entry(outcome).or_default() += 1;
+    }
+    counts
+}
+
+/// Returns a world in which [`LENDER`] votes after `get_latency_ms` of the call's time.
+fn build_slow_world(
+    get_latency_ms: impl Fn(u64) -> u64 + 'static,
+    get_status: impl Fn(u64) -> AgentStatus + 'static,
+) -> World {
+    let mut world = World::new(1, 20);
+    world.script = Box::new(move |exchange| {
+        if exchange.agent.bank == LENDER {
+            exchange.latency_ms = Some(get_latency_ms(exchange.time_ms));
+        }
+    });
+    world.get_status = Box::new(move |agent, time_ms| match agent.bank {
+        LENDER => get_status(time_ms),
+        _ => AgentStatus::default(),
+    });
+    world
+}
+
+#[test]
+fn agent_that_runs_for_an_eighth_of_the_time_completes_every_check() {
+    for is_saturated in [false, true] {
+        let world = build_slow_world(
+            |time_ms| 2200_u64.saturating_sub(time_ms % 2500) + LATENCY_MS,
+            move |time_ms| AgentStatus {
+                is_saturated,
+                ..build_status(u64::from(time_ms % 2500 < 2200) * (time_ms % 2500))
+            },
+        );
+        assert_eq!(run_load(world, 5, 10_000), [("complete", 2000)].into());
+    }
+}
+
+/// A call waits for the sync in progress and for its own. The heartbeats have the oldest wait, and are up to 250 ms old.
+#[test]
+fn slow_disk_causes_no_refusal_and_omits_its_bank_only_from_the_checks_that_it_is_late_for() {
+    const SYNC_MS: u64 = 1300;
+    for interval_ms in [10, 100, 700] {
+        let world = build_slow_world(
+            |time_ms| 2 * SYNC_MS - time_ms % SYNC_MS,
+            move |time_ms| {
+                let sample_ms = time_ms - time_ms % 250;
+                let first_ms = (sample_ms - sample_ms % SYNC_MS).saturating_sub(SYNC_MS);
+                build_status(sample_ms.saturating_sub(first_ms.next_multiple_of(interval_ms)))
+            },
+        );
+        let mut counts = run_load(world, interval_ms as usize, 30_000);
+        let total_count: usize = counts.values().sum();
+        counts.remove("incomplete");
+        let complete_count = counts.remove("complete").unwrap();
+        assert_eq!(counts, [].into(), "interval_ms is {interval_ms}");
+        // That many have their vote within two thirds of the timeout.
+        assert!(complete_count as u64 * SYNC_MS >= total_count as u64 * (COLLECTION_MS - SYNC_MS));
+    }
+}
+
+#[test]
+fn slow_link_causes_no_refusal_on_either_side_of_the_collection_time() {
+    for (delay_ms, expected) in [(1900, "complete"), (2600, "incomplete")] {
+        let world = build_slow_world(
+            move |_| delay_ms,
+            move |time_ms| build_status(time_ms.min(delay_ms)),
+        );
+        assert_eq!(run_load(world, 5, 10_000), [(expected, 2000)].into());
+    }
+}
+
+#[test]
+fn time_in_the_leaders_queue_does_not_shorten_the_time_of_a_late_bank() {
+    let mut world = build_slow_world(|_| 1000, |_| build_status(900));
+    let row = world.build_row(SUBMITTER, &[], TIMEOUT_MS);
+    world.time_ms = 1400;
+    assert_eq!(list_missing_banks(world.run_row(row).1), []);
+}
+
+#[test]
+fn short_timeout_does_not_omit_a_bank_with_prompt_heartbeats() {
+    let mut world = build_slow_world(|_| 480, |_| build_status(0));
+    let (_, result) = world.run_row(world.build_row(SUBMITTER, &[], 500));
+    assert!(result.is_err(), "{result:?}");
+}
+
+#[test]
+fn saturated_agent_whose_heartbeats_wait_in_its_queue_is_never_missing() {
+    let world = build_slow_world(
+        |time_ms| time_ms.clamp(LATENCY_MS, 5000),
+        |time_ms| AgentStatus {
+            is_saturated: true,
+            ..build_status(time_ms.min(5000))
+        },
+    );
+    let counts = run_load(world, 20, 10_000);
+    assert_eq!(Vec::from_iter(counts.into_keys()), ["429", "complete"]);
+}
+
+#[test]
+fn saturated_agent_that_is_paused_fails_no_check() {
+    let world = build_slow_world(
+        |time_ms| if time_ms < 1000 { 300 } else { 100_000 },
+        |time_ms| AgentStatus {
+            is_saturated: true,
+            ..build_status(time_ms.saturating_sub(1000))
+        },
+    );
+    let counts = run_load(world, 5, 5000);
+    assert_eq!(
+        Vec::from_iter(counts.into_keys()),
+        ["complete", "incomplete"]
+    );
+}
+
+#[test]
+fn delay_that_all_banks_share_blames_none_of_them() {
+    let mut world = World::new(1, 20);
+    world.script = Box::new(|exchange| {
+        let extra_ms = 30 * u64::from(exchange.agent.bank.0);
+        exchange.latency_ms = Some(exchange.time_ms.clamp(LATENCY_MS, 1800) + extra_ms);
+    });
+    world.get_status = Box::new(|_, time_ms| build_status(time_ms));
+    let counts = run_load(world, 500, 10_000);
+    assert_eq!(Vec::from_iter(counts.into_keys()), ["429", "complete"]);
+}
+
+#[test]
+fn disconnected_bank_gets_two_thirds_of_the_timeout() {
+    let mut world = World::new(1, 1);
+    world.pause_banks(&[LENDER], 0);
+    world.script = Box::new(|exchange| exchange.is_connected = exchange.agent.bank != LENDER);
+    let (duration_ms, result) = world.run_check();
+    assert_eq!(
+        (duration_ms, list_missing_banks(result)),
+        (COLLECTION_MS, vec![LENDER])
+    );
+}
