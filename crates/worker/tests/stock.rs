@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::mem;
+use std::{cell::Cell, mem, rc::Rc};
 
 use bulwark_types::policy::{Policy, PolicyFile};
 use support::{World, get_member, to_duration};
@@ -39,6 +39,61 @@ fn stock_lasts_when_a_lan_becomes_a_distant_network_under_load() {
         assert!(status.stock_block_count > world.config.pool_block_count * 2 / 3);
     }
     world.assert_no_double_work(1500);
+}
+
+/// Submits `row_count` rows at a round trip of 20 ms. Returns the preprocessing messages that precede their results.
+fn count_bulk_messages_during_lease(world: &mut World, row_count: usize) -> u32 {
+    world.delay = to_duration(10)..=to_duration(10);
+    // The members hear of the lease before the coordinator.
+    world.ledger.commit_delay = to_duration(60);
+    world.run_for(to_duration(2000));
+    let message_count = Rc::new(Cell::new(0));
+    let counter = message_count.clone();
+    world.filter = Box::new(move |_, _, message| {
+        counter.update(|count| count + u32::from(message.is_bulk()));
+        true
+    });
+    let batch = world.build_batch(row_count);
+    world.submit_batch(batch);
+    let mut earlier_count = 0;
+    while world.ledger.results.len() < world.jobs.len() {
+        earlier_count = message_count.get();
+        world.run_for(to_duration(1));
+    }
+    earlier_count
+}
+
+#[test]
+fn blocks_of_a_lease_are_replaced_after_its_signatures() {
+    let mut world = World::start_with_pool(1, 1, 192);
+    // The first lease of a term starts late, and the second before its commit.
+    for _ in 0..2 {
+        assert_eq!(count_bulk_messages_during_lease(&mut world, 40), 0);
+        world.run_for(to_duration(400));
+        let stock_block_count = world.get_status(world.get_coordinator()).stock_block_count;
+        assert!(stock_block_count >= world.config.pool_block_count);
+    }
+    world.assert_no_double_work(200);
+}
+
+#[test]
+fn lease_that_leaves_a_low_stock_is_replaced_at_once() {
+    let mut world = World::start_with_pool(1, 1, 48);
+    assert!(count_bulk_messages_during_lease(&mut world, 40) > 0);
+    world.assert_no_double_work(200);
+}
+
+#[test]
+fn stock_stays_level_while_leases_always_overlap() {
+    let mut world = World::start_with_pool(2, 1, 192);
+    world.delay = to_duration(10)..=to_duration(11);
+    world.load_row_count = 4;
+    for _ in 0..10 {
+        world.run_load(to_duration(1000));
+        let status = world.get_status(world.get_coordinator());
+        assert!(status.stock_block_count > world.config.pool_block_count * 9 / 10);
+    }
+    world.assert_no_double_work(200);
 }
 
 #[test]

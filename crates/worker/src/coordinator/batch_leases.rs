@@ -44,6 +44,13 @@ impl BatchLeases {
         self.runs.len()
     }
 
+    pub(super) fn count_unsigned_blocks(&self) -> u64 {
+        self.runs
+            .values()
+            .map(BatchRun::count_unsigned_blocks)
+            .sum()
+    }
+
     pub(super) fn record_group(&mut self, record: &GroupRecord) {
         self.recorded_leases.clone_from(&record.live_batch_leases);
         let tokens = self.recorded_leases.iter().map(|entry| entry.0);
@@ -121,8 +128,10 @@ impl BatchLeases {
             return;
         };
         let mut planner = Planner::new(context, liveness);
-        let block_count: u64 = (self.runs.values().map(|run| run.add_load(&mut planner))).sum();
-        let evaluation_time = EVALUATION_TIME_PER_BLOCK * block_count as u32;
+        self.runs
+            .values()
+            .for_each(|run| run.add_load(&mut planner));
+        let evaluation_time = EVALUATION_TIME_PER_BLOCK * self.count_unsigned_blocks() as u32;
         for run in self.runs.values_mut() {
             run.update_plans(context, &mut planner, key, evaluation_time);
         }

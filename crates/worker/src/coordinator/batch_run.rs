@@ -102,16 +102,21 @@ impl BatchRun {
         self.releases.has_lost_triples()
     }
 
-    /// Adds the unsigned rows to the load of their active members, and returns about how many blocks they use.
-    pub(super) fn add_load(&self, planner: &mut Planner) -> u64 {
-        let mut total_row_count = 0;
+    /// Adds the unsigned rows to the load of their active members.
+    pub(super) fn add_load(&self, planner: &mut Planner) {
         for partition in &self.partitions {
             let row_count = (partition.rows - self.signatures.get_signed_rows()).len();
             planner.add_rows(partition.schedule.get_active_members(), row_count);
-            total_row_count += row_count as u64;
         }
+    }
+
+    /// Returns about how many blocks the rows use that still need a signature.
+    pub(super) fn count_unsigned_blocks(&self) -> u64 {
+        let row_count: usize = (self.partitions.iter())
+            .map(|partition| (partition.rows - self.signatures.get_signed_rows()).len())
+            .sum();
         let BlockRange { start, end, .. } = self.lease.blocks;
-        end.saturating_sub(start) / self.lease.rows.len().max(1) as u64 * total_row_count
+        end.saturating_sub(start) / self.lease.rows.len().max(1) as u64 * row_count as u64
     }
 
     pub(super) fn record_answer(&mut self, context: &mut Context, member: u8, answer: RowAnswer) {

@@ -396,19 +396,29 @@ impl Committee {
     }
 
     /// Starts the batches that the pool lacks, as fast as the pacer allows. The trial gets them first.
+    ///
+    /// The `unsigned_block_count` blocks that leases still use are replaced only if `is_stock_low`.
     pub(super) fn start_batches(
         &mut self,
         context: &mut Context,
         missing_block_count: u64,
+        unsigned_block_count: u64,
         is_stock_low: bool,
     ) {
         let running_count: u64 = (self.main.iter().chain(&self.trial))
             .map(RunningEpoch::count_running_batches)
             .sum();
+        let deferred_count = unsigned_block_count * u64::from(!is_stock_low);
         let mut count = missing_block_count
+            .saturating_sub(deferred_count)
             .div_ceil(context.config.batch_block_count.into())
             .saturating_sub(running_count)
-            .min((self.pacer).take_batch_count(context, running_count, is_stock_low));
+            .min((self.pacer).take_batch_count(
+                context,
+                running_count,
+                deferred_count,
+                is_stock_low,
+            ));
         for (epoch, window) in [
             (&mut self.trial, context.config.refill_batch_count),
             (&mut self.main, context.config.max_batch_count),

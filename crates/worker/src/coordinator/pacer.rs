@@ -1,7 +1,8 @@
 //! Decides when batches start, from the leases themselves: it needs no estimate of demand or latency.
 //!
-//! Each leased block is replaced at once, so the batches in flight are the demand times their latency.
-//! A refill beyond that would delay running jobs, so it uses only the gaps between those batches.
+//! Each leased block is replaced as soon as its row is signed, so the batches in flight are the demand times
+//! their latency. A replacement has seven times the bytes of its row's rounds, and would delay them in every
+//! queue that they share. A refill beyond that uses only the gaps between those batches.
 
 use std::time::Duration;
 
@@ -34,17 +35,20 @@ impl Pacer {
         now >= self.idle_time
     }
 
-    /// Returns how many batches may start beside `running_count` others. Unused credit is forfeited,
-    /// so that the end of a stall causes no burst.
+    /// Returns how many batches may start beside `running_count` others. The credit of `deferred_block_count`
+    /// blocks is kept. Other unused credit is forfeited, so that the end of a stall causes no burst.
     pub(super) fn take_batch_count(
         &mut self,
         context: &Context,
         running_count: u64,
+        deferred_block_count: u64,
         is_stock_low: bool,
     ) -> u64 {
         let config = &context.config;
-        let credit_count = self.credit_block_count / u64::from(config.batch_block_count);
-        self.credit_block_count %= u64::from(config.batch_block_count);
+        let batch_block_count = u64::from(config.batch_block_count);
+        let credit_count =
+            self.credit_block_count.saturating_sub(deferred_block_count) / batch_block_count;
+        self.credit_block_count -= credit_count * batch_block_count;
         let is_unpaced = self.is_idle(context.get_now()) || is_stock_low;
         let refill_window = if is_unpaced {
             config.refill_batch_count

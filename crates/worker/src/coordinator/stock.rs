@@ -110,6 +110,16 @@ impl Stock {
         self.leased_ends.get(&epoch).copied().unwrap_or(0)
     }
 
+    /// Returns the blocks of the leases that members have started, and that no poll has returned yet.
+    pub(super) fn count_uncommitted_blocks(&self) -> u64 {
+        (self
+            .epochs
+            .iter()
+            .filter(|entry| entry.1.drop_time.is_none()))
+        .map(|(id, _)| self.get_leased_end(*id) - self.committed_ends.get(id).unwrap_or(&0))
+        .sum()
+    }
+
     /// Returns for each epoch the first block that `live_ranges` or a future lease can need.
     pub(super) fn list_floors(
         &self,
