@@ -12,8 +12,8 @@ use super::group::Group;
 /// Fewer than one in this many leases needs more than all its recent predecessors.
 const SAMPLE_COUNT: usize = 64;
 const HEADROOM_FACTOR: u64 = 2;
-/// A reservation is at most this fraction of its group's pool.
-const POOL_DIVISOR: u64 = 4;
+/// A reservation is at most this fraction of its group's pool. A full batch of the default policy takes 31%.
+const POOL_DIVISOR: u64 = 3;
 
 /// The reservation that each of the shard's recent leases needed: its blocks, and those of the
 /// group's proposals before it.

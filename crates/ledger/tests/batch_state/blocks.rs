@@ -117,6 +117,13 @@ fn lease_starts_early_only_inside_a_committed_reservation() {
 }
 
 #[test]
+fn full_batch_starts_early_in_a_pool_of_the_default_size() {
+    let mut scenario = Scenario::new();
+    scenario.lease_rows(GROUPS[0], &scenario.build_rows(0..64, 3000));
+    assert!(assign_rows(&mut scenario, 64..128).0);
+}
+
+#[test]
 fn no_later_leader_leases_a_block_that_may_have_started() {
     for is_first_entry_applied in [false, true] {
         let mut scenario = Scenario::new();
@@ -156,12 +163,12 @@ fn deposed_leader_starts_nothing_inside_its_successors_reservation() {
 }
 
 #[test]
-fn change_of_leader_costs_at_most_a_quarter_of_a_pool() {
+fn change_of_leader_costs_at_most_a_third_of_a_pool() {
     let mut scenario = Scenario::new();
     scenario.lease_rows(GROUPS[0], &scenario.build_rows(0..64, 3000));
     let stock_block_count = scenario.get_capacity(GROUPS[0]).stock_block_count;
     scenario.change_leader();
-    let expected_counts = [stock_block_count - STOCK_BLOCK_COUNT / 4, STOCK_BLOCK_COUNT];
+    let expected_counts = [stock_block_count - STOCK_BLOCK_COUNT / 3, STOCK_BLOCK_COUNT];
     assert_eq!(
         GROUPS.map(|group| scenario.get_capacity(group).stock_block_count),
         expected_counts
