@@ -6,10 +6,11 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bulwark_messages::{batch_api::MemberMessage, ledger_api::GroupRequest};
 use bulwark_mpc::circuit::OpeningKind;
-use bulwark_worker::{MemberSet, Message, message::BatchMessage};
+use bulwark_types::policy::{Policy, PolicyFile};
+use bulwark_worker::{MemberSet, Message, WorkerConfig, message::BatchMessage};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use support::{World, get_member, has_round, to_duration};
+use support::{World, get_member, get_rounds, has_round, to_duration};
 
 const HOP_MS: u64 = 10;
 
@@ -106,6 +107,44 @@ fn long_round_trip_causes_no_second_plan() {
     world.run_load(to_duration(1000));
     world.assert_no_double_work(1400);
     assert_eq!(world.count_repeated_plans(), 0);
+}
+
+fn start_world_with_default_policy() -> World {
+    let policy = Policy::new(PolicyFile::default()).unwrap();
+    let config = WorkerConfig {
+        pool_block_count: 20_000,
+        ..WorkerConfig::default()
+    };
+    World::start_with(1, 1, policy, config)
+}
+
+fn run_lease(world: &mut World, row_count: usize) {
+    let batch = world.build_batch(row_count);
+    world.submit_batch(batch);
+    world.run_for(to_duration(500));
+}
+
+#[test]
+fn leases_that_are_slow_at_all_members_get_no_second_plan() {
+    let mut world = start_world_with_default_policy();
+    // Heartbeats do not show this delay, as if each member took 6 ms for a row.
+    world.round_delay = to_duration(28);
+    (0..4).for_each(|_| run_lease(&mut world, 32));
+    world.assert_no_double_work(220);
+    assert_eq!(world.count_repeated_plans(), 0);
+}
+
+#[test]
+fn plan_timeout_of_a_fast_group_stays_short_after_replacements() {
+    let mut world = start_world_with_default_policy();
+    run_lease(&mut world, 32);
+    let member = world.get_follower(1);
+    world.ledger.first_members = Some(world.get_followers([1, 2, 3]));
+    world.filter =
+        Box::new(move |sender, _, message| sender != member || get_rounds(message).is_none());
+    (0..4).for_each(|_| run_lease(&mut world, 32));
+    world.assert_no_double_work(135);
+    assert_eq!(world.count_repeated_plans(), 4);
 }
 
 #[test]

@@ -9,13 +9,15 @@ use bulwark_types::{
     job::BlockRange,
 };
 
-use super::{batch_run::BatchRun, planner::Planner};
+use super::{
+    batch_run::BatchRun, evaluation_rate::EvaluationRate, plan_schedule::ROUND_TRIPS_PER_PLAN,
+    planner::Planner,
+};
 use crate::{
     LedgerCall,
     context::Context,
     liveness::Liveness,
     message::{LeaseId, LiveTokens, RowAnswer},
-    timing::EVALUATION_TIME_PER_BLOCK,
 };
 
 /// The oldest of the answers that precede their lease are dropped beyond this count, which costs a plan timeout.
@@ -33,6 +35,7 @@ pub(super) struct BatchLeases {
     /// The members answer the leader's plan, which can precede the commit and so the poll.
     early_answers: VecDeque<(u8, LeaseId, RowAnswer)>,
     group_key: Option<PublicKey>,
+    evaluation_rate: EvaluationRate,
 }
 
 impl BatchLeases {
@@ -131,9 +134,19 @@ impl BatchLeases {
         self.runs
             .values()
             .for_each(|run| run.add_load(&mut planner));
-        let evaluation_time = EVALUATION_TIME_PER_BLOCK * self.count_unsigned_blocks() as u32;
+        let network_time = liveness.get_min_round_trip() * ROUND_TRIPS_PER_PLAN / 2;
+        for (time, block_count) in self
+            .runs
+            .values_mut()
+            .filter_map(BatchRun::take_finished_start)
+        {
+            let duration = (context.get_now() - time).saturating_sub(network_time);
+            self.evaluation_rate.record_lease(duration, block_count);
+        }
+        let block_count = self.count_unsigned_blocks();
+        let evaluation_time = self.evaluation_rate.compute_timeout(block_count);
         for run in self.runs.values_mut() {
-            run.update_plans(context, &mut planner, key, evaluation_time);
+            run.update_plans(context, &mut planner, key, evaluation_time, block_count);
         }
     }
 

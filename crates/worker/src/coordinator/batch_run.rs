@@ -40,6 +40,8 @@ pub(super) struct BatchRun {
     partitions: Vec<Partition>,
     /// The members of the leader's plan, until its timeout has been set.
     first_members: Option<MemberSet>,
+    /// When that timeout started, and the group's blocks in evaluation then. `None` once other members have signed.
+    first_start: Option<(Duration, u64)>,
     next_plan: PlanId,
     signatures: RowSignatures,
     /// The rows that were still live at a report which followed their signature.
@@ -78,6 +80,7 @@ impl BatchRun {
             live_rows,
             partitions: partitions.collect(),
             first_members: (!is_inherited).then(|| MemberSet::from_mask(lease.member_mask)),
+            first_start: None,
             next_plan: PlanId { term, sequence: 0 },
             signatures: RowSignatures::default(),
             overdue_rows: RowSet::default(),
@@ -125,8 +128,10 @@ impl BatchRun {
                 for share in shares {
                     let (row_index, call) = (usize::from(share.row_index), context.get_next_call());
                     if (self.live_rows - self.signatures.get_signed_rows()).contains(row_index)
-                        && (self.signatures).record_share(&self.lease, member, share, call)
+                        && let Some(signers) =
+                            (self.signatures).record_share(&self.lease, member, share, call)
                     {
+                        (self.first_start).take_if(|_| signers.to_mask() != self.lease.member_mask);
                         let job = self.lease.header.rows[row_index].job_id;
                         tracing::debug!(target: "timeline", %job, "lease concluded");
                         context.counters.completed_lease_count += 1;
@@ -167,15 +172,25 @@ impl BatchRun {
         }
     }
 
+    /// Returns `first_start`, once, if the first plan's members have signed all live rows.
+    pub(super) fn take_finished_start(&mut self) -> Option<(Duration, u64)> {
+        let is_signed = (self.live_rows - self.signatures.get_signed_rows()).is_empty();
+        self.first_start.take_if(|_| is_signed)
+    }
+
     /// Issues the plans that are due, and releases the rows that the group cannot finish. The members
-    /// need `evaluation_time` for all rows that are running.
+    /// get `evaluation_time` for the `block_count` blocks of all rows that are running.
     pub(super) fn update_plans(
         &mut self,
         context: &mut Context,
         planner: &mut Planner,
         key: &PublicKey,
         evaluation_time: Duration,
+        block_count: u64,
     ) {
+        if self.first_members.is_some() {
+            self.first_start = Some((context.get_now(), block_count));
+        }
         // A lease that has needed a further plan has no time to spare.
         let due_rows = match self.next_plan.sequence {
             0 => self.live_rows & self.overdue_rows,

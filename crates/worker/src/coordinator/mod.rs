@@ -4,6 +4,7 @@ mod batch_leases;
 mod batch_run;
 mod committee;
 mod epoch;
+mod evaluation_rate;
 mod guests;
 mod ledger_probes;
 mod pacer;

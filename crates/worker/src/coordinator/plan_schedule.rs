@@ -12,7 +12,7 @@ use super::planner::Planner;
 use crate::{context::Context, liveness::Liveness, member_set::MemberSet, message::Abstention};
 
 /// A plan takes four and a half or five, and a lost segment or a small congestion window adds some.
-const ROUND_TRIPS_PER_PLAN: u32 = 7;
+pub(super) const ROUND_TRIPS_PER_PLAN: u32 = 7;
 /// The timeout grows after each this many plans of a lease.
 const PLANS_PER_BACKOFF: usize = 4;
 

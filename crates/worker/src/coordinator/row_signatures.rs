@@ -17,7 +17,7 @@ use bulwark_types::{
     receipt::build_signing_input,
 };
 
-use crate::LedgerCall;
+use crate::{LedgerCall, MemberSet};
 
 /// The shares of unfinished signatures are forgotten beyond this count. Each plan repeats them.
 const MAX_SHARE_COUNT: usize = 32 * MAX_ROW_COUNT;
@@ -38,14 +38,14 @@ impl RowSignatures {
         self.signed_rows
     }
 
-    /// Returns whether `share` is the third of its signature.
+    /// Returns the signers if `share` is the third of its signature.
     pub(super) fn record_share(
         &mut self,
         lease: &BatchLease,
         member: u8,
         share: RowShare,
         next_call: LedgerCall,
-    ) -> bool {
+    ) -> Option<MemberSet> {
         let RowShare {
             row_index,
             outcome,
@@ -59,13 +59,12 @@ impl RowSignatures {
         self.shares.insert(get_key(member), share);
         let keys = get_key(0)..=get_key(u8::MAX);
         if self.shares.range(keys.clone()).count() < GROUP_QUORUM {
-            return false;
+            return None;
         }
-        let shares =
-            Vec::from_iter((self.shares.extract_if(keys, |_, _| true)).map(|entry| entry.1));
-        let Some(signature) = add_shares(group_commitment, &shares) else {
-            return false;
-        };
+        let (signers, shares): (Vec<_>, Vec<_>) = (self.shares.extract_if(keys, |_, _| true))
+            .map(|((.., member), share)| (member, share))
+            .unzip();
+        let signature = add_shares(group_commitment, &shares)?;
         let completion = RowCompletion {
             token: lease.token,
             row_index,
@@ -74,7 +73,7 @@ impl RowSignatures {
         };
         (self.completions).insert(row_index.into(), (completion, next_call));
         self.signed_rows.insert(row_index.into());
-        true
+        Some(MemberSet::from_iter(signers))
     }
 
     /// Returns the rows that were signed before the report `call` was sent.

@@ -123,6 +123,8 @@ pub struct World {
     /// The rows in each batch of [`Self::run_load`].
     pub load_row_count: usize,
     pub delay: RangeInclusive<Duration>,
+    /// Added to each message with shares of a round.
+    pub round_delay: Duration,
     /// By sender and recipient, the transmission time of a preprocessing message, and when the link is idle again.
     pub congested_links: BTreeMap<(WorkerId, WorkerId), (Duration, Duration)>,
     pub job_timeout_ms: u64,
@@ -176,6 +178,7 @@ impl World {
             load_row_count: 1,
             filter: Box::new(|_, _, _| true),
             delay: Duration::from_micros(200)..=Duration::from_micros(900),
+            round_delay: Duration::ZERO,
             congested_links: BTreeMap::new(),
             job_timeout_ms: 3000,
             uses_seed_tables: true,

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Node, World, ledger::LEADER};
+use super::{Node, World, get_rounds, ledger::LEADER};
 
 /// Makes each worker a one-core machine. Its computation takes the CPU time that it really takes.
 #[derive(Clone, Copy)]
@@ -262,6 +262,9 @@ impl World {
                         };
                         let mut departure_time =
                             self.nodes[&id].busy_end_time + self.nodes[&id].send_delay;
+                        if get_rounds(&message).is_some() {
+                            departure_time += self.round_delay;
+                        }
                         if is_bulk
                             && let Some((duration, idle_time)) =
                                 self.congested_links.get_mut(&(id, recipient))
