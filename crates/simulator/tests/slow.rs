@@ -95,9 +95,7 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
     }
 }
 
-/// Which capacities fail depends on the code.
 #[test]
-#[should_panic(expected = "C15: overload has evicted a member")]
 fn uniformly_full_links_evict_nobody() {
     for mbit_per_second in [40.0, 30.0, 20.0, 35.0, 45.0, 50.0] {
         println!("{mbit_per_second} Mbit/s");

@@ -141,6 +141,14 @@ impl Liveness {
         round_trips[GROUP_QUORUM - 1]
     }
 
+    /// Returns the time for which generation can queue at the links of at least two live members.
+    pub(crate) fn find_shared_queue_time(&self) -> Duration {
+        let get_time_ms = |member| self.get_heartbeat(member).measurements.queue_time_ms;
+        let mut times_ms = Vec::from_iter(self.live_members.iter().map(get_time_ms));
+        times_ms.sort_unstable();
+        Duration::from_millis(times_ms.iter().nth_back(1).map_or(0, |&time| time.into()))
+    }
+
     /// Returns the newest heartbeat of `member`, which may be this member.
     pub(crate) fn get_heartbeat(&self, member: u8) -> &Heartbeat {
         &self.peers[usize::from(member)].heartbeat

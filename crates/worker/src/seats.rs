@@ -146,6 +146,13 @@ impl Seats {
             .collect()
     }
 
+    /// Returns the time in which this member's link has lately carried the unfinished batches of its own group.
+    pub(crate) fn get_queue_time(&self, group: GroupId) -> Duration {
+        (self.states.range((group, false)..=(group, true)))
+            .map(|(_, state)| state.waits.proven_queue_time)
+            .sum()
+    }
+
     /// Answers with `status`, whose load is that of this worker's roles in its own group.
     pub(crate) fn handle_guest_request(
         &mut self,
@@ -302,6 +309,8 @@ impl SeatState {
             context.send(sender, Message::Generation(acknowledgement));
         }
         if !message.payload.is_empty() {
+            self.waits
+                .record_payload(context.get_now(), message.payload.len());
             generator.handle_message(sender_seat, message.payload)?;
         }
         Ok(())

@@ -8,11 +8,11 @@ use rand::CryptoRng;
 
 use super::gates::Seat;
 use super::keys::{EpochKeys, get_payload_length};
-use super::layout::LEVELS;
+use super::layout::{LEVELS, Level};
 use super::message::{
     Header, build_key_message, count_message_columns, get_column_length, parse_message,
 };
-use super::ring::Rings;
+use super::ring::{RING_LENGTH, Rings, SEEDED_SEAT_COUNT};
 use super::run::{BatchRun, Outbox};
 use super::tile::Scratch;
 use super::{BlockBatch, GeneratorError, MAX_BATCH_BLOCK_COUNT, MAX_BATCHES_IN_FLIGHT, SEAT_COUNT};
@@ -149,6 +149,21 @@ impl Generator {
                 run.list_awaited_seats(&self.seat.rings, self.seat.index)?,
             ))
         })
+    }
+
+    /// Returns the number of started batches that have not finished.
+    pub fn count_running_batches(&self) -> usize {
+        self.started_indexes.len()
+    }
+
+    /// Returns the mean over all seats of the bytes that one receives for a batch.
+    pub fn count_received_bytes_per_batch(&self) -> usize {
+        // The ring sends each gate to the king, which answers every seat for an opening and two for a product.
+        let count_columns = |gates: &Level| {
+            2 * RING_LENGTH * gates.get_gate_count() - SEEDED_SEAT_COUNT * gates.products.len()
+        };
+        LEVELS.iter().map(count_columns).sum::<usize>() * get_column_length(self.batch_block_count)
+            / SEAT_COUNT
     }
 
     fn handle_keys(&mut self, seat: usize, payload: &[u8]) -> Result<(), GeneratorError> {

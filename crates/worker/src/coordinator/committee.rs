@@ -146,6 +146,7 @@ impl Committee {
     pub(super) fn update_epochs(&mut self, context: &mut Context, liveness: &Liveness) {
         self.guests.update_timeouts(context, liveness);
         let stall_timeout = liveness.get_extra_timeout()
+            + liveness.find_shared_queue_time()
             + liveness.get_quorum_round_trip() * BATCH_ROUND_TRIP_COUNT
             + context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
         let late_members = self.check_main(context, liveness, stall_timeout)
