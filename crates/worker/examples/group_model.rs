@@ -46,6 +46,9 @@ struct Arguments {
     /// Blocks in one batch
     #[arg(long, default_value_t = WorkerConfig::default().batch_block_count)]
     batch_block_count: u32,
+    /// The most batches in generation at once
+    #[arg(long, default_value_t = WorkerConfig::default().max_batch_count)]
+    max_batch_count: u64,
     /// Seed of the arrivals and the pauses
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -59,6 +62,7 @@ fn main() -> Result<(), PolicyError> {
         Policy::new(PolicyFile::default())?,
         WorkerConfig {
             batch_block_count: arguments.batch_block_count,
+            max_batch_count: arguments.max_batch_count,
             ..WorkerConfig::default()
         },
     );

@@ -15,6 +15,7 @@ use super::{
     guests::{Guests, Search},
     pacer::Pacer,
     slow_members::SlowMembers,
+    stock::Assessment,
 };
 use crate::{
     MemberSet,
@@ -398,28 +399,37 @@ impl Committee {
 
     /// Starts the batches that the pool lacks, as fast as the pacer allows. The trial gets them first.
     ///
-    /// The `unsigned_block_count` blocks that leases still use are replaced only if `is_stock_low`.
+    /// The `unsigned_block_count` blocks that leases still use are replaced only if the stock is at risk.
     pub(super) fn start_batches(
         &mut self,
         context: &mut Context,
-        missing_block_count: u64,
+        assessment: &Assessment,
         unsigned_block_count: u64,
-        is_stock_low: bool,
     ) {
         let running_count: u64 = (self.main.iter().chain(&self.trial))
             .map(RunningEpoch::count_running_batches)
             .sum();
-        let deferred_count = unsigned_block_count * u64::from(!is_stock_low);
-        let mut count = missing_block_count
-            .saturating_sub(deferred_count)
-            .div_ceil(context.config.batch_block_count.into())
-            .saturating_sub(running_count)
-            .min((self.pacer).take_batch_count(
-                context,
-                running_count,
-                deferred_count,
-                is_stock_low,
-            ));
+        let (config, is_idle) = (&context.config, self.pacer.is_idle(context.get_now()));
+        let batch_block_count = u64::from(config.batch_block_count);
+        let is_low = assessment.count_blocks() < config.pool_block_count / 3;
+        let is_at_risk = is_low || !assessment.is_redundant;
+        let refill_window = if is_low && !is_idle {
+            // Generation bounds the group, so no seat may wait for another. New connections start slowly.
+            config.refill_batch_count + self.count_finished_blocks() / batch_block_count
+        } else if is_at_risk || is_idle {
+            config.refill_batch_count
+        } else {
+            1
+        };
+        let deferred_count = unsigned_block_count * u64::from(!is_at_risk);
+        let paced_count = (self.pacer.take_credit(deferred_count, batch_block_count))
+            .max(refill_window.saturating_sub(running_count));
+        let mut count = (assessment
+            .missing_block_count
+            .saturating_sub(deferred_count))
+        .div_ceil(batch_block_count)
+        .saturating_sub(running_count)
+        .min(paced_count);
         for (epoch, window) in [
             (&mut self.trial, context.config.refill_batch_count),
             (&mut self.main, context.config.max_batch_count),

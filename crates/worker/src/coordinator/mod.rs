@@ -234,13 +234,9 @@ impl Coordinator {
         self.can_restart_member = assessment.is_redundant
             && (block_count >= pool_size * 3 / 4
                 || self.committee.count_finished_blocks() >= pool_size);
-        let is_stock_low = !assessment.is_redundant || block_count < pool_size / 3;
-        self.committee.start_batches(
-            context,
-            assessment.missing_block_count,
-            self.leases.count_unsigned_blocks() + self.stock.count_uncommitted_blocks(),
-            is_stock_low,
-        );
+        let unsigned_count =
+            self.leases.count_unsigned_blocks() + self.stock.count_uncommitted_blocks();
+        (self.committee).start_batches(context, &assessment, unsigned_count);
 
         let offer = match liveness.has_connected_quorum(signers) {
             true => Offer {

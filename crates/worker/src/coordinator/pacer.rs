@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use bulwark_types::job::BlockRange;
 
-use crate::context::Context;
-
 /// Leased blocks are replaced with one more for this many, so that a pipeline without gaps refills too.
 const BLOCKS_PER_EXTRA_BLOCK: u64 = 8;
 /// A group without a lease for this long is idle.
@@ -35,26 +33,12 @@ impl Pacer {
         now >= self.idle_time
     }
 
-    /// Returns how many batches may start beside `running_count` others. The credit of `deferred_block_count`
-    /// blocks is kept. Other unused credit is forfeited, so that the end of a stall causes no burst.
-    pub(super) fn take_batch_count(
-        &mut self,
-        context: &Context,
-        running_count: u64,
-        deferred_block_count: u64,
-        is_stock_low: bool,
-    ) -> u64 {
-        let config = &context.config;
-        let batch_block_count = u64::from(config.batch_block_count);
-        let credit_count =
+    /// Returns how many batches of `batch_block_count` the leases have called for. The credit of
+    /// `deferred_block_count` blocks is kept. Other unused credit is forfeited, so that the end of a stall causes no burst.
+    pub(super) fn take_credit(&mut self, deferred_block_count: u64, batch_block_count: u64) -> u64 {
+        let batch_count =
             self.credit_block_count.saturating_sub(deferred_block_count) / batch_block_count;
-        self.credit_block_count -= credit_count * batch_block_count;
-        let is_unpaced = self.is_idle(context.get_now()) || is_stock_low;
-        let refill_window = if is_unpaced {
-            config.refill_batch_count
-        } else {
-            1
-        };
-        credit_count.max(refill_window.saturating_sub(running_count))
+        self.credit_block_count -= batch_count * batch_block_count;
+        batch_count
     }
 }
