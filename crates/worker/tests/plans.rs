@@ -110,7 +110,7 @@ fn long_round_trip_causes_no_second_plan() {
 }
 
 fn start_world_with_default_policy() -> World {
-    let policy = Policy::new(PolicyFile::default()).unwrap();
+    let policy = Policy::new(PolicyFile::default()).expect("the default policy is valid");
     let config = WorkerConfig {
         pool_block_count: 20_000,
         ..WorkerConfig::default()
