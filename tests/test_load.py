@@ -34,24 +34,18 @@ def test_offered_jobs_are_on_time_with_a_faulty_member_in_each_group(
 def test_admitted_jobs_meet_the_default_timeout_on_full_ledger_links(tmp_path: Path) -> None:
     report = run_bench(tmp_path, 120, build_link_limits(REPLICAS, 5))
     assert report["overloaded_count"] > 0
-    assert 0.99 * report["admitted_count"] > 200
-    check_admitted_jobs(report)
+    check_admitted_jobs(report, 200)
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=False, reason="HANG24")
 def test_admitted_jobs_meet_the_default_timeout_on_full_worker_links(tmp_path: Path) -> None:
-    check_admitted_jobs(run_bench(tmp_path, 100, build_link_limits(WORKERS, 100)))
+    check_admitted_jobs(run_bench(tmp_path, 100, build_link_limits(WORKERS, 100)), 100)
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=False, reason="HANG27")
 def test_admitted_jobs_meet_the_default_timeout_on_a_saturated_host(tmp_path: Path) -> None:
-    try:
-        report = run_bench(tmp_path, 250, [], "taskset", "-c", str(max(os.sched_getaffinity(0))))
-    except subprocess.CalledProcessError as error:
-        if error.returncode == 1 and not (tmp_path / "report.json").exists():
-            pytest.skip("one core is too slow to start the cluster")
-        raise
-    check_admitted_jobs(report)
+    report = run_bench(tmp_path, 250, [], "taskset", "-c", str(max(os.sched_getaffinity(0))))
+    check_admitted_jobs(report, 50)
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LOAD3")
@@ -75,8 +69,11 @@ def build_link_limits(targets: list[str], mbit_per_second: float) -> list[dict[s
     return [{**fault, "target": target} for target in targets]
 
 
-def check_admitted_jobs(report: dict[str, int]) -> None:
+def check_admitted_jobs(report: dict[str, int], min_count: int) -> None:
+    """Requires P8 for over `min_count` jobs. No known bug explains a miss of over a tenth."""
     on_time_count, admitted_count = report["on_time_count"], report["admitted_count"]
+    assert 0.99 * admitted_count > min_count
+    assert on_time_count >= 0.9 * admitted_count
     if on_time_count < 0.99 * admitted_count:
         raise KnownBugError(f"{on_time_count} of {admitted_count} admitted jobs were on time")
 

@@ -27,4 +27,4 @@ The offers in group 2's reports show why. Its full stock is about 3,900 blocks.
 At 1% loss and 20 ms, the modelled congestion windows carry 56 Mbit/s between two workers, which a committee with guests fills at 25 jobs/s. So the late eviction uses up
 45% of the stock for good, and the two false ones are [C15](slow-worker-links-expire-jobs.md). The polls have no part in it.
 
-**Test.** `lossier_members_of_a_lossy_network_are_replaced_and_return` in `crates/simulator/tests/slow.rs` is expected to fail with a violation of P8, in either form.
+**Test.** `lossier_members_of_a_lossy_network_are_replaced_and_return` in `crates/simulator/tests/slow.rs` is expected to fail at the seat. A refusal does not satisfy its mark.

@@ -37,11 +37,21 @@ def list_current_books(
     ]
 
 
+def _has_single_collection(record: Record, submission: Exchange, result: Json) -> bool:
+    """Returns whether the audit logs show only one contribution of each other bank."""
+    documents = result, submission.response if submission.status == 202 else {}
+    missing = [bank for document in documents for bank in document.get("missing_contributors", [])]
+    banks = set(list_asked_banks(record, submission.request or {})) - {submission.bank, *missing}
+    job = f"{submission.bank} {result['job_id']}"
+    return {len(record.audited_contributions.get(bank, {}).get(job, ())) for bank in banks} == {1}
+
+
 def _compute_collection_end(record: Record, submission: Exchange, result: Json) -> float:
     """Returns the time by which the banks had contributed to `result`.
 
     That is the end of `submission`, unless the job was collected again. The receipt's `attempt`
-    shows that, except after a group has released a lease unopened, which takes a fault.
+    shows that, except after a group has released a lease unopened, which takes a fault, and
+    adds a contribution to the audit logs.
     """
     decided_at = parse_time(result["decided_at"])
 
@@ -53,7 +63,10 @@ def _compute_collection_end(record: Record, submission: Exchange, result: Json) 
         return is_fault or event.kind == "change"
 
     events = (event for event in record.events if event.time < decided_at)
-    if get_attempt(result) or any(map(may_release_lease, events)):
+    if get_attempt(result) or (
+        not _has_single_collection(record, submission, result)
+        and any(map(may_release_lease, events))
+    ):
         return max(submission.ended_at, decided_at)
     return submission.ended_at
 
@@ -142,13 +155,12 @@ def check_blamed_banks(history: History) -> Iterator[str]:
 def check_audit_logs(history: History) -> Iterator[str]:
     """Each other bank whose position is in a job has logged that, at one of its agents."""
     record = history.record
-    audited = {bank: set(lines) for bank, lines in record.audited_contributions.items()}
     for job in history.jobs.values():
         banks = set(list_asked_banks(record, job.acknowledgement.request or {})) - {job.bank}
         # A bank that was missing at the 202 can count in a later lease.
         missing = [set(x.document.get("missing_contributors", [])) for x in job.observations]
         for bank in banks - set.intersection(*missing):
-            if f"{job.bank} {job.job_id}" not in audited.get(bank, ()):
+            if f"{job.bank} {job.job_id}" not in record.audited_contributions.get(bank, ()):
                 yield f"no audit log of {bank} has its contribution to job {job.job_id}"
 
 

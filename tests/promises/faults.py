@@ -193,8 +193,9 @@ class FaultInjector:
             byte_count = record.scanned_bytes.get(path.name, 0) + measure_bytes(path)
             record.scanned_bytes[path.name] = byte_count
         if process.name.startswith("bank:"):
-            lines = list_contributions(await process.run_journal_command("export"))
-            record.audited_contributions.setdefault(process.name.split(":")[1], []).extend(lines)
+            jobs = record.audited_contributions.setdefault(process.name.split(":")[1], {})
+            for job, time in list_contributions(await process.run_journal_command("export")):
+                jobs[job] = sorted({time, *jobs.get(job, ())})
         for root in process.data_directory, process.log_file:
             for leak in await asyncio.to_thread(list, find_leaks(root, self._patterns)):
                 self._recorder.add_event("leak", leak)

@@ -10,7 +10,7 @@ SEED_LENGTH = 16
 # An amount is sealed as eleven octal digits and a top bit.
 DIGIT_SHIFTS = range(0, 34, 3)
 CONTRIBUTION_PATTERN = re.compile(
-    rb'"submitter":"([\w-]+)","job_id":"([\w-]+)"[^{}]*"outcome":"contributed"'
+    rb'"time":"([^"]+)"[^{}]*"submitter":"([\w-]+)","job_id":"([\w-]+)"[^{}]*"outcome":"contributed"'
 )
 
 
@@ -64,6 +64,7 @@ def measure_bytes(root: Path) -> int:
     return total
 
 
-def list_contributions(audit_log: bytes) -> list[str]:
-    """Returns "SUBMITTER JOB_ID" of each contribution in an exported audit log."""
-    return [b" ".join(match).decode() for match in CONTRIBUTION_PATTERN.findall(audit_log)]
+def list_contributions(audit_log: bytes) -> list[tuple[str, str]]:
+    """Returns "SUBMITTER JOB_ID" and the time of each contribution in an exported audit log."""
+    matches = CONTRIBUTION_PATTERN.findall(audit_log)
+    return [(b" ".join(job).decode(), time.decode()) for time, *job in matches]

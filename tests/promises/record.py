@@ -34,7 +34,7 @@ EventKind = Literal[
     "recovery",
 ]
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 DEFAULT_TIMEOUT_MS = 3000
 MAX_TIMEOUT_MS = 60_000
 UNLIMITED_QUERY_BUDGET = 2**32 - 1
@@ -137,8 +137,8 @@ class Record:
     book_changes: list[BookChange] = field(default_factory=list)
     retention_seconds: float = math.inf
     agents_per_bank: int = 1
-    # Maps a bank to the "SUBMITTER JOB_ID" of each contribution in the audit logs of its agents.
-    audited_contributions: dict[str, list[str]] = field(default_factory=dict)
+    # By bank and "SUBMITTER JOB_ID", the distinct times of the contributions in its audit logs.
+    audited_contributions: dict[str, dict[str, list[str]]] = field(default_factory=dict)
     # Maps an entry of a data directory to the number of its bytes that the leak scans have read.
     scanned_bytes: dict[str, int] = field(default_factory=dict)
     secret_rotations: list[SecretRotation] = field(default_factory=list)

@@ -227,6 +227,15 @@ def read_later_book(attempt: int) -> Record:
     return replace(change_book(record.books[BANK], 100.4, record), books={BANK: {}})
 
 
+def read_later_book_after_fault(contribution_times: list[str]) -> Record:
+    """Like `read_later_book(0)`, after a worker's fault. Another bank has `contribution_times`."""
+    record = extend_record(Event(99, "fault", "kill worker:0:0"), record=read_later_book(0))
+    record.books["bank-01"] = {}
+    record.exchanges[1].request = {**REQUEST, "contributors": [BANK, "bank-01"]}
+    job = f"{BANK} {QUEUED['job_id']}"
+    return replace(record, audited_contributions={"bank-01": {job: contribution_times}})
+
+
 def delay_acknowledgement(outage: float) -> Record:
     return add_exchange(
         "submit", 102, 202, build_success(), phase="failover", ended_at=102 + outage
@@ -290,7 +299,7 @@ def blame_bank(*stopped_agents: str) -> Record:
 
 
 def audit_contribution(line: str) -> Record:
-    record = replace(build_record(), audited_contributions={"bank-01": [line]})
+    record = replace(build_record(), audited_contributions={"bank-01": {line: ["first"]}})
     record.exchanges[1].request = {**REQUEST, "contributors": [BANK, "bank-01"]}
     record.books["bank-01"] = {}
     return record
@@ -408,6 +417,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P11 wrong bit": lambda: build_record(build_success(bits=7, verdict=APPROVAL)),
     "P11 replaced book": lambda: change_book({}, 99),
     "P11 later book in the first attempt": lambda: read_later_book(0),
+    "P11 later book in the only collection": lambda: read_later_book_after_fault(["first"]),
     "P11 refused book": lambda: change_book(None, 99),
     "P11 incomplete approval": lambda: omit_banks(["bank-01"], WIDE_REQUEST, is_approved=True),
     "inputs lost": lambda: expire_job("inputs"),
@@ -543,7 +553,8 @@ def test_seed_in_two_files_is_found(tmp_path: Path) -> None:
 
 
 def test_job_that_is_collected_again_reads_later_books_and_costs_another_unit() -> None:
-    assert "P11" not in find_violations(History(read_later_book(1)))
+    for record in read_later_book(1), read_later_book_after_fault(["first", "second"]):
+        assert "P11" not in find_violations(History(record))
     for record in (
         fail_after_acknowledgement(100.4, 1),
         fail_after_acknowledgement(100.4, 0, "kill worker:0:0"),

@@ -1,7 +1,6 @@
 //! Model agents: they submit and read jobs, and receive callbacks.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -295,17 +294,26 @@ impl Agent {
         }
     }
 
-    /// Records the groups' public keys, and returns their number.
+    /// Records the groups' public keys, and returns the number of those that are not imported.
     pub async fn fetch_group_keys(&self) -> usize {
         let Some(BankResponse::GroupKeys(keys)) = self.request(BankRequest::GetGroupKeys).await
         else {
             return 0;
         };
-        // An heir lists its own groups first, and every simulated shard numbers its groups from 0.
-        let keys = BTreeMap::from_iter(keys.into_iter().rev());
-        for (&group, &key) in &keys {
-            self.client.world.jobs.lock().observe_group_key(group, key);
+        // An heir lists its own groups and then the imported ones. Every simulated shard numbers its groups from 0.
+        let world = &self.client.world;
+        let mut lists = keys.chunk_by(|(previous, _), (next, _)| previous < next);
+        let own_keys = lists.next().unwrap_or_default();
+        for &(group, key) in own_keys {
+            world.jobs.lock().observe_group_key(group, key);
         }
-        keys.len()
+        let source = world.source_world.get().unwrap_or(world);
+        for &(group, key) in lists.flatten() {
+            source.jobs.lock().observe_group_key(group, key);
+        }
+        match world.source_world.get() {
+            Some(_) => own_keys.len(),
+            None => keys.len(),
+        }
     }
 }

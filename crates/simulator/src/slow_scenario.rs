@@ -276,9 +276,8 @@ async fn check_eviction(world: &World, target: Target, impairment: Impairment) {
     sleep_ms(EVICTION_TIME_MS / 2).await;
     let block_counts = list_block_counts();
     sleep_ms(SLOW_PHASE_MS - EVICTION_TIME_MS * 3 / 2).await;
-    assert_eq!(
-        list_block_counts(),
-        block_counts,
+    assert!(
+        list_block_counts() == block_counts,
         "P8: a worker with {impairment:?} has a seat"
     );
     world.conditions.lock().restart_message_limit();

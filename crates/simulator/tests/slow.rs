@@ -73,7 +73,7 @@ fn generation_continues_when_the_round_trip_rises_from_2_to_50_ms() {
     run_conditions(2, 0.001, Some((Target::Everyone, Impairment::Delay(24))));
 }
 
-/// HANG29. The code decides which seed fails, and whether at the seat or at a refusal for lack of stock.
+/// HANG29. The code decides which seed fails. A refusal ends its seed, and does not satisfy the mark.
 #[test]
 #[should_panic(expected = "HANG29: ")]
 fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
@@ -82,17 +82,25 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
         loss: 0.01,
         fault: Some((Target::Followers, Impairment::Loss(0.05))),
     };
+    let mut refused_seeds = Vec::new();
     for seed in 0..20 {
         println!("seed {seed}");
         let Err(payload) = std::panic::catch_unwind(|| run_slow_seed(seed, conditions)) else {
             continue;
         };
         let message = payload.downcast_ref::<String>().map_or("", String::as_str);
-        let is_known = message.contains(" failed: P8: a worker with Loss(0.05) has a seat\n")
-            || (message.starts_with("P8: group ") && message.ends_with(" refused a job"));
+        if message.starts_with("P8: group ") && message.ends_with(" refused a job") {
+            refused_seeds.push(seed);
+            continue;
+        }
+        let is_known = message == "P8: a worker with Loss(0.05) has a seat";
         assert!(is_known, "seed {seed} has another failure: {message}");
         panic!("HANG29: {message}");
     }
+    assert!(
+        refused_seeds.is_empty(),
+        "P8: {refused_seeds:?} refused a job"
+    );
 }
 
 #[test]

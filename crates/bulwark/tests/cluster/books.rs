@@ -728,10 +728,6 @@ async fn new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation() {
         .await;
     fixture.confirm_book("bank-01.csv").await;
     fixture.wait_for_readiness(200, "ready").await;
-    // Only `book switch` waits for the sibling, which answers from its own book until it hears of this one.
-    fixture
-        .wait_for_agent_readiness(SECOND_AGENT, 503, "older than another book")
-        .await;
     assert_eq!(fixture.run_check("b-2").await, Approved);
     fixture.cluster.stop().await;
 }

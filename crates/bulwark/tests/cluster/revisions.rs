@@ -431,11 +431,11 @@ async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {
                 let (key, mut request) = generate_check();
                 request["timeout_ms"] = 3000.into();
                 let response = desk.build_submission(&key, &request).send().await.unwrap();
-                if response.status() == 424
-                    || response.text().await.unwrap().contains("different keys")
-                {
+                let (status, body) = (response.status(), response.text().await.unwrap());
+                if status == 503 && body.contains("different keys") {
                     return;
                 }
+                assert_ne!(status, 424, "{body}");
             }
         };
         tokio::time::timeout(TIMEOUT, wait_for_refusal)

@@ -166,23 +166,40 @@ fn refund_outlasts_a_crash_and_does_not_apply_after_a_further_retry() {
     assert_eq!(agent.exhaust_budget(1), 1);
 }
 
-#[test]
-fn charge_covers_no_deadline_between_those_of_its_contributions() {
-    for request_count in [2, 8, 100] {
-        let mut agent = TestAgent::start();
-        for index in 0..request_count {
-            agent.charge_query(build_retry(1, 1, 2 * index)).unwrap();
-        }
-        assert_eq!(agent.exhaust_budget(1), 2);
-        let spans = Vec::from_iter(agent.list_refundable_charges(1)[0].list_spans());
-        for delay_ms in 0..2 * request_count - 1 {
-            let deadline = build_retry(1, 1, delay_ms).request.deadline;
-            let is_covered =
-                (spans.iter()).any(|span| (span.since..=span.last_deadline).contains(&deadline));
-            // From the eighth on, the deadlines form one range.
-            assert_eq!(is_covered, delay_ms % 2 == 0 || delay_ms > 14);
-        }
+/// Sends `request_count` requests with deadlines 2 ms apart, and returns the `delay_ms` of each deadline
+/// between them that their charge covers.
+fn list_covered_gaps(request_count: u64) -> Vec<u64> {
+    let mut agent = TestAgent::start();
+    for index in 0..request_count {
+        agent.charge_query(build_retry(1, 1, 2 * index)).unwrap();
     }
+    assert_eq!(agent.exhaust_budget(1), 2);
+    let spans = Vec::from_iter(agent.list_refundable_charges(1)[0].list_spans());
+    let is_covered = |delay_ms: &u64| {
+        let deadline = build_retry(1, 1, *delay_ms).request.deadline;
+        (spans.iter()).any(|span| (span.since..=span.last_deadline).contains(&deadline))
+    };
+    assert!((0..request_count).all(|index| is_covered(&(2 * index))));
+    let gaps = (1..request_count).map(|index| 2 * index - 1);
+    gaps.filter(is_covered).collect()
+}
+
+#[test]
+fn charge_covers_no_deadline_between_those_of_its_first_eight_contributions() {
+    for request_count in [2, 8, 100] {
+        let gaps = list_covered_gaps(request_count);
+        assert!(gaps.iter().all(|&delay_ms| delay_ms > 14), "{gaps:?}");
+    }
+}
+
+/// From the eighth request on, the deadlines form one range. See `journal/agent-journal.md`.
+#[test]
+#[should_panic(expected = "conflict-costs-query-budget: a charge covers the saved job's deadline")]
+fn charge_covers_no_deadline_between_those_of_its_contributions() {
+    assert!(
+        list_covered_gaps(100).is_empty(),
+        "conflict-costs-query-budget: a charge covers the saved job's deadline"
+    );
 }
 
 #[test]

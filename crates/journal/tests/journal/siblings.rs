@@ -573,17 +573,33 @@ fn agent_that_is_fenced_for_one_budget_and_its_sibling_keep_to_their_shares_of_t
     assert_eq!(bank.agents[0].get_journal().describe_fault(), None);
 }
 
-#[test]
-fn fence_of_very_many_budgets_is_an_outage_and_ends_with_the_catch_up() {
+/// Returns a bank whose second agent has fenced the first for 700 budgets, and the first one's denial of another borrower.
+fn fence_many_budgets() -> (TestBank, Option<Denial>) {
     let mut bank = TestBank::start(2, 1, 3);
     bank.isolated_agents = vec![0];
     assert!((0..700).all(|borrower| bank.exhaust_budget(1, borrower) == 3));
     bank.settle();
-    assert_eq!(
-        bank.agents[0].charge_query(build_query(1000, 1)),
-        Err(Denial::CatchingUp)
+    let denial = bank.agents[0].charge_query(build_query(2000, 1)).err();
+    (bank, denial)
+}
+
+#[test]
+#[should_panic(expected = "SIBLING1: the fence stops a borrower that it does not cover")]
+fn fence_of_very_many_budgets_stops_no_other_borrower() {
+    let (_, denial) = fence_many_budgets();
+    assert!(
+        denial != Some(Denial::CatchingUp),
+        "SIBLING1: the fence stops a borrower that it does not cover"
     );
-    assert!(bank.agents[0].get_journal().describe_fault().is_some());
+    assert_eq!(denial, None);
+}
+
+#[test]
+fn fence_of_very_many_budgets_refuses_no_check_and_ends_with_the_catch_up() {
+    let (mut bank, denial) = fence_many_budgets();
+    // An outage lets consortium-wide checks go ahead, and a refusal would fail them.
+    let has_fault = bank.agents[0].get_journal().describe_fault().is_some();
+    assert_eq!(denial, has_fault.then_some(Denial::CatchingUp));
     bank.isolated_agents.clear();
     bank.settle();
     bank.isolated_agents = vec![0];
