@@ -62,12 +62,12 @@ impl<K: Copy + Ord> BackgroundQueue<K> {
         Some(demand)
     }
 
-    /// Removes the first row of the next bank, in round-robin order.
-    pub fn take_next_row(&mut self) -> Option<(K, RowDemand)> {
-        let (&bank, rows) = (self.bank_rows.iter())
-            .find(|&(&bank, _)| Some(bank) > self.last_bank)
-            .or(self.bank_rows.first_key_value())?;
-        let &(_, key) = rows.first()?;
+    /// Removes the first row of the next bank that `has_room` for it, in round-robin order.
+    pub fn take_next_row(&mut self, has_room: impl Fn(K) -> bool) -> Option<(K, RowDemand)> {
+        let (bank, key) = (self.bank_rows.iter())
+            .filter_map(|(&bank, rows)| Some((bank, rows.first()?.1)))
+            .filter(|&(_, key)| has_room(key))
+            .min_by_key(|&(bank, _)| (Some(bank) <= self.last_bank, bank))?;
         self.last_bank = Some(bank);
         Some((key, self.remove_row(key)?))
     }

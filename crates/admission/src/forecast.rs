@@ -101,6 +101,11 @@ impl Forecaster {
         (self.backlog.as_ref()).is_some_and(|backlog| backlog.throughput.is_some())
     }
 
+    /// Returns for how long new rows have waited without interruption.
+    pub fn measure_backlog_ms(&self, now: Timestamp) -> u64 {
+        (self.backlog.as_ref()).map_or(0, |backlog| now.get_ms_since(backlog.started_at))
+    }
+
     /// Returns when the next forecast is due, if there is a backlog.
     pub fn get_review_time(&self, state: LoadState) -> Option<Timestamp> {
         let backlog = self.backlog.as_ref()?;

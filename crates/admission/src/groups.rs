@@ -332,6 +332,13 @@ impl ShardLoad {
         }
     }
 
+    /// Returns the index of `group`, if it can lease a row of `block_count` blocks now or later.
+    pub fn find_group(&self, group: GroupId, block_count: u64) -> Option<usize> {
+        self.groups.iter().position(|GroupLoad { supply, .. }| {
+            supply.group == group && supply.is_available && supply.can_supply(block_count)
+        })
+    }
+
     pub fn can_take_rows(&self, group_index: usize, row_count: u64, block_count: u64) -> bool {
         let group = &self.groups[group_index];
         group.supply.is_available
@@ -361,13 +368,16 @@ impl ShardLoad {
         (target_ms * throughput).max(1.0)
     }
 
-    /// Returns the free blocks above the groups' reserves for live rows.
-    pub fn count_spare_stock(&self) -> f64 {
+    /// Returns the free blocks above the reserves for live rows, in the groups for which `is_permitted` holds.
+    pub fn count_spare_stock(&self, is_permitted: impl Fn(GroupId) -> bool) -> f64 {
         let count_blocks = |group: &GroupLoad| {
             let reserve = (1.0 - BACKGROUND_STOCK_FRACTION) * group.supply.peak_block_count as f64;
             (group.free_block_count as f64 - reserve).max(0.0)
         };
-        let groups = self.groups.iter().filter(|group| group.supply.is_available);
+        let groups = self
+            .groups
+            .iter()
+            .filter(|group| group.supply.is_available && is_permitted(group.supply.group));
         groups.map(count_blocks).sum()
     }
 

@@ -18,6 +18,7 @@ use crate::{
     },
     estimates::compute_decay,
     forecast::Forecast,
+    rows::Batch,
 };
 
 /// A bank whose `overload_fraction` is below this has had no refusal for some seconds.
@@ -58,6 +59,8 @@ pub struct QueuedRow<K> {
     pub key: K,
     pub demand: RowDemand,
     pub queued_at: Timestamp,
+    /// Set if the row has been collected, and only needs a lease.
+    pub batch: Option<Batch>,
 }
 
 /// What the review of a queued row assumes.
@@ -69,6 +72,8 @@ pub struct Outlook {
     /// The blocks in flight beyond the shard's window.
     pub excess_block_count: f64,
     pub is_overloaded: bool,
+    /// For how long rows have waited without interruption.
+    pub backlog_ms: u64,
 }
 
 impl<K> QueuedRow<K> {
@@ -243,6 +248,9 @@ impl<K: Copy + Ord> FairQueue<K> {
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         flow.rows.insert(index, row);
         flow.queued_block_count += row.demand.block_count;
+        if row.batch.is_some() {
+            return;
+        }
         flow.arrivals += row.demand.block_count as f64;
         let age_ms = row.queued_at.get_ms_since(row.demand.received_at);
         self.offered_block_count +=
@@ -346,6 +354,8 @@ impl<K: Copy + Ord> FairQueue<K> {
         );
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         if (age_ms > REVIEW_MS && !LATE_REVIEW_AGES_MS.contains(&age_ms))
+            // A longer timeout needs a longer forecast, and so a longer observation.
+            || (outlook.backlog_ms + REVIEW_MS) * FULL_SHARE_MS < REVIEW_MS * cutoff.get_ms_since(now)
             || index == 0
             || (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - flow.overload_fraction)
             || (index < SMALL_BANK_QUEUE_LENGTH && flow.demand_shares < SMALL_BANK_SHARES)

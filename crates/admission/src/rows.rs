@@ -25,7 +25,8 @@ pub struct Batch {
 
 #[derive(Clone, Copy)]
 pub enum Stage {
-    QueuedSince(Timestamp),
+    /// It has a batch if it is ready after a suspension, and waits for its bank's turn to be leased.
+    QueuedSince(Timestamp, Option<Batch>),
     Collecting(Batch),
     /// It holds no capacity.
     Suspended(Batch),
@@ -82,10 +83,11 @@ impl<K: Copy + Ord> PendingRows<K> {
         self.stages.insert(key, (demand, stage));
         self.update_sums(&demand, stage, |sum, value| *sum += value);
         match stage {
-            Stage::QueuedSince(queued_at) => self.queue.insert_row(QueuedRow {
+            Stage::QueuedSince(queued_at, batch) => self.queue.insert_row(QueuedRow {
                 key,
                 demand,
                 queued_at,
+                batch,
             }),
             Stage::Ready(_) | Stage::Resumed(_) => {
                 _ = self.ready_keys.insert(rank_ready_row(key, &demand))
@@ -109,11 +111,12 @@ impl<K: Copy + Ord> PendingRows<K> {
     /// Returns the row `key` if it waits for its first batch.
     pub fn get_new_row(&self, key: K) -> Option<QueuedRow<K>> {
         match self.get_row(key)? {
-            (demand, Stage::QueuedSince(queued_at)) if demand.class == RowClass::New => {
+            (demand, Stage::QueuedSince(queued_at, None)) if demand.class == RowClass::New => {
                 Some(QueuedRow {
                     key,
                     demand,
                     queued_at,
+                    batch: None,
                 })
             }
             _ => None,

@@ -11,10 +11,10 @@ use crate::{
     background::{BackgroundQueue, ForegroundDelay},
     commits::CommitDelays,
     constants::{
-        BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, INTERVAL_FRACTION,
-        INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS, MAX_PACING_MS,
-        MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_QUEUE_MS, OUTAGE_MS,
-        ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, TAKEOVER_LOAD_FACTOR,
+        BASE_DELAY_DRIFT, BASE_INTERVAL_MS, CONCURRENT_BATCH_COUNT, FULL_SHARE_MS,
+        INTERVAL_FRACTION, INTERVAL_MS_PER_BANK, MARGIN_FACTOR, MAX_BASE_DELAY_MS, MAX_INTERVAL_MS,
+        MAX_PACING_MS, MAX_TARGET_MS, MEMORY_MS, MIN_BACKGROUND_BATCH_ROW_COUNT, MIN_QUEUE_MS,
+        OUTAGE_MS, ROTATION_MS, SMOOTHING_MS, STEADY_LOAD_FACTOR, TAKEOVER_LOAD_FACTOR,
     },
     estimates::{RecentMinimum, compute_decay},
     forecast::Forecaster,
@@ -182,7 +182,8 @@ impl<K: Copy + Ord> Scheduler<K> {
             }
             self.unreviewed_keys.push(key);
         }
-        self.rows.insert_row(key, demand, Stage::QueuedSince(now));
+        self.rows
+            .insert_row(key, demand, Stage::QueuedSince(now, None));
     }
 
     /// Records that a row waits only for banks that are down, late, or silent for [`crate::SILENT_BANK_MS`]. It holds
@@ -203,7 +204,11 @@ impl<K: Copy + Ord> Scheduler<K> {
             Some((demand, Stage::Collecting(batch))) => (demand, batch, Stage::Ready(batch)),
             Some((demand, Stage::Suspended(batch))) => {
                 self.suspended_block_count -= demand.block_count as f64;
-                (demand, batch, Stage::Resumed(batch))
+                // Any number of rows can be suspended, so those that can wait pass the queue again.
+                match demand.cutoff.get_ms_since(now) > FULL_SHARE_MS {
+                    true => (demand, batch, Stage::QueuedSince(now, Some(batch))),
+                    false => (demand, batch, Stage::Resumed(batch)),
+                }
             }
             _ => return,
         };
@@ -298,7 +303,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             let reservation = self.rows.get_reservation(supply.group);
             load.add_rows(index, reservation.row_count, reservation.block_count);
         }
-        self.release_background_rows(&load);
+        self.release_background_rows(&load, &is_permitted);
         let required_times_ms = (0..groups.len()).map(|index| load.compute_required_ms(index));
         let mut required_ms = required_times_ms.reduce(f64::min).unwrap_or(0.0);
         self.rows.queue.set_required_ms(required_ms);
@@ -308,7 +313,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             LoadState::Steady | LoadState::Rising => self.pipeline.get_base_delay_ms(now),
         });
         loop {
-            let leading_rows = self.refuse_leading_rows(groups, &is_permitted, required_ms);
+            let leading_rows = self.refuse_leading_rows(&load, &is_permitted, required_ms);
             if !self.form_batch(&leading_rows, &mut load, &is_permitted) {
                 break;
             }
@@ -326,7 +331,11 @@ impl<K: Copy + Ord> Scheduler<K> {
     }
 
     /// Moves background rows to the queue while there is spare capacity, and refuses those that have waited too long.
-    fn release_background_rows(&mut self, load: &ShardLoad) {
+    fn release_background_rows(
+        &mut self,
+        load: &ShardLoad,
+        is_permitted: impl Fn(K, GroupId) -> bool,
+    ) {
         let (now, foreground) = (self.now, &mut self.foreground_delay);
         let delay_ms = self.pipeline.get_recent_delay_ms(now);
         if delay_ms > 0.0 {
@@ -340,8 +349,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             false => self.pipeline.get_smoothed_throughput(),
         };
         let window = load.compute_background_window(foreground.get_delay_ms(), throughput);
-        let spare_count = (window - load.window.block_count as f64)
-            .min(load.count_spare_stock() - self.rows.count_suspended_blocks() as f64);
+        let spare_count = window - load.window.block_count as f64;
         // A whole window in one batch would leave the other groups idle, and end at once.
         let share = window / load.groups.len() as f64;
         let has_room = |queue: &FairQueue<K>| {
@@ -351,7 +359,11 @@ impl<K: Copy + Ord> Scheduler<K> {
         };
         while load.state != LoadState::Overloaded
             && has_room(&self.rows.queue)
-            && let Some((key, demand)) = self.background.take_next_row()
+            && let Some((key, demand)) = self.background.take_next_row(|key| {
+                let block_count =
+                    self.rows.queue.count_blocks() + self.rows.count_suspended_blocks();
+                (block_count as f64) < load.count_spare_stock(|group| is_permitted(key, group))
+            })
         {
             if load.window.block_count + self.rows.queue.count_blocks() > 0 {
                 self.foreground_delay.record_release(now);
@@ -488,16 +500,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         let (mut leases, mut late_keys) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
         let (mut full_groups, mut leased_block_count) = (Vec::new(), 0);
         for (key, demand, batch, was_suspended) in self.rows.list_ready_rows() {
-            let index = load
-                .groups
-                .iter()
-                .map(|group| &group.supply)
-                .position(|supply| {
-                    supply.group == batch.group
-                        && supply.is_available
-                        && supply.can_supply(demand.block_count)
-                });
-            if let Some(index) = index {
+            if let Some(index) = load.find_group(batch.group, demand.block_count) {
                 let remaining_ms = demand.cutoff.get_ms_since(self.now) as f64;
                 if demand.class != RowClass::Saved && remaining_ms <= load.groups[index].required_ms
                 {
@@ -525,6 +528,10 @@ impl<K: Copy + Ord> Scheduler<K> {
             self.request_poll(self.now.add_ms(MAX_INTERVAL_MS as u64));
         }
         (late_keys.into_iter()).for_each(|key| self.refuse_row(key, Refusal::Cutoff));
+        self.start_leases(leases);
+    }
+
+    fn start_leases(&mut self, leases: BTreeMap<Batch, Vec<K>>) {
         for (Batch { group, .. }, rows) in leases {
             rows.iter().for_each(|&key| self.rows.remove_row(key));
             self.decisions.push(Decision::Lease { group, rows });
@@ -534,17 +541,25 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Refuses leading rows until each has a group and `required_ms` left, and returns them.
     fn refuse_leading_rows(
         &mut self,
-        groups: &[GroupSupply],
+        load: &ShardLoad,
         is_permitted: impl Fn(K, GroupId) -> bool,
         required_ms: f64,
     ) -> Vec<QueuedRow<K>> {
         loop {
             let (rows, decision_count) =
                 (self.rows.queue.list_leading_rows(), self.decisions.len());
-            for row in rows
-                .iter()
-                .filter(|row| row.demand.class != RowClass::Saved)
-            {
+            for row in &rows {
+                if let Some(batch) = row.batch
+                    && load
+                        .find_group(batch.group, row.demand.block_count)
+                        .is_none()
+                {
+                    self.start_leases([(batch, vec![row.key])].into());
+                    continue;
+                }
+                if row.demand.class == RowClass::Saved {
+                    continue;
+                }
                 let can_supply = |supply: &GroupSupply| {
                     (supply.can_supply(row.demand.block_count)
                         || self.has_recent_batch(supply.group))
@@ -554,7 +569,9 @@ impl<K: Copy + Ord> Scheduler<K> {
                 let wait_end = row.compute_wait_end();
                 if last_start <= self.now {
                     self.refuse_row(row.key, Refusal::Cutoff);
-                } else if !groups.iter().any(can_supply) {
+                } else if row.batch.is_none()
+                    && !load.groups.iter().any(|group| can_supply(&group.supply))
+                {
                     self.refuse_row(row.key, Refusal::NoGroup);
                 } else if wait_end <= self.now {
                     self.pipeline.proven_throughput = 0.0;
@@ -691,7 +708,10 @@ impl<K: Copy + Ord> Scheduler<K> {
         let is_eligible = |row: &QueuedRow<K>, group, required_ms: f64| {
             (row.demand.class == RowClass::Saved
                 || row.demand.cutoff.get_ms_since(now) as f64 > required_ms)
-                && is_permitted(row.key, group)
+                && (row.batch).map_or_else(
+                    || is_permitted(row.key, group),
+                    |batch| batch.group == group,
+                )
         };
         let Some((index, skipped_rows)) = self.select_group(leading_rows, load, is_eligible) else {
             self.forecaster.start_backlog(now);
@@ -727,7 +747,17 @@ impl<K: Copy + Ord> Scheduler<K> {
             return false;
         }
         self.pipeline.capacity.row_block_count = block_count as f64 / rows.len() as f64;
-        self.start_collection(group, &rows);
+        let (mut leases, mut new_rows) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
+        for row in rows {
+            match row.batch {
+                Some(batch) => leases.entry(batch).or_default().push(row.key),
+                None => new_rows.push(row),
+            }
+        }
+        self.start_leases(leases);
+        if !new_rows.is_empty() {
+            self.start_collection(group, &new_rows);
+        }
         // A window that is filled at once also empties at once, which leaves a shared resource idle.
         if load.state == LoadState::Overloaded
             || load.delays.has_inherited_overload
@@ -780,6 +810,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             required_ms,
             excess_block_count: load.window.count_excess_blocks(),
             is_overloaded: load.state == LoadState::Overloaded,
+            backlog_ms: self.forecaster.measure_backlog_ms(self.now),
         };
         let mut keys = std::mem::take(&mut self.unreviewed_keys);
         keys.extend(self.rows.queue.list_last_keys());

@@ -189,6 +189,27 @@ fn short_burst_with_a_long_timeout_waits() {
     }
 }
 
+/// The workers are busy with the burst's first rows, so they show no production.
+#[test]
+fn burst_with_a_long_timeout_outlasts_a_short_pause_of_the_workers() {
+    let mut requirements = Requirements::default();
+    for bottleneck in BOTTLENECKS {
+        let jobs = run_scenario(&Scenario {
+            bottleneck,
+            group_count: 2,
+            capacity: 500.0,
+            loads: vec![
+                build_load(20.0, 3000),
+                build_bank_load(7, 1200.0, 60_000, 5000..6250),
+            ],
+            fault: Some((5100, Fault::PausedWorkers(1000))),
+            ..build_peak_scenario(1)
+        });
+        let name = format!("{bottleneck:?}, burst during a pause");
+        requirements.require_all_on_time(&name, jobs.iter().filter(|job| job.bank == 7));
+    }
+}
+
 /// Six banks offer their jobs at once to two groups that finish 100 jobs/s.
 #[test]
 fn idle_shard_serves_a_burst_that_fits_in_its_timeout() {

@@ -237,7 +237,6 @@ fn list_collected_keys(decisions: Vec<Decision<usize>>) -> Vec<usize> {
 }
 
 #[test]
-#[should_panic(expected = "LOAD2: the other bank's row waits")]
 fn burst_that_resumes_after_an_outage_leaves_room_for_another_bank() {
     let (groups, row_count) = ([build_group(0, 100)], 2000);
     let demands = (0..row_count).map(|_| build_demand(0, 60_000, RowClass::New));
@@ -261,13 +260,12 @@ fn burst_that_resumes_after_an_outage_leaves_room_for_another_bank() {
     });
     assert!(
         is_collected,
-        "LOAD2: the other bank's row waits for {} rows",
+        "the other bank's row waits for {} rows",
         keys.len()
     );
 }
 
 #[test]
-#[should_panic(expected = "LOAD8: background rows use")]
 fn background_rows_keep_the_reserve_of_their_only_group() {
     let mut groups = [build_group(0, 100), build_group(1, 100)];
     groups[1].stock_block_count /= 2;
@@ -277,7 +275,7 @@ fn background_rows_keep_the_reserve_of_their_only_group() {
         let decisions = scheduler.poll_decisions(&groups, is_permitted, START.add_ms(elapsed_ms));
         assert!(
             list_collected_keys(decisions).is_empty(),
-            "LOAD8: background rows use the reserve"
+            "background rows use the reserve"
         );
     }
 }
