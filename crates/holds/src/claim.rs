@@ -52,7 +52,7 @@ pub(crate) struct Booking {
     pub funding: Funding,
 }
 
-/// The end of a funded claim.
+/// The end of an extended or funded claim.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Closure {
     /// The ledger time at which every agent and shard had the closure.
@@ -75,6 +75,8 @@ pub(crate) enum ClaimState {
     Approved,
     /// Its job has ended without an approval, or its submission was refused after a recovery.
     Declined,
+    /// The first step of a funding. It counts like an approved claim, until it is funded or closed.
+    Extended,
     Deleted,
     Funded(Funding),
     Closed(Closure),
@@ -172,7 +174,7 @@ impl Claim {
 
     /// Returns whether the claim counts at `time`, which is from [`crate::expiry::ExpiryClocks::get_time`].
     pub fn is_active(&self, time: Timestamp) -> bool {
-        !self.is_released() && (time <= self.expires_at || self.get_funding().is_some())
+        !self.is_released() && (time <= self.expires_at || self.is_changed())
     }
 
     pub fn is_unsettled(&self) -> bool {
@@ -182,7 +184,7 @@ impl Claim {
     /// Returns whether the state does not follow from the job, so that the shards must store it. No other
     /// state is written to them, since the write would reveal the verdict.
     pub fn is_changed(&self) -> bool {
-        self.state >= ClaimState::Deleted
+        self.state >= ClaimState::Extended
     }
 
     pub fn get_funding(&self) -> Option<&Funding> {
@@ -221,7 +223,7 @@ impl Claim {
                 confirmed_at: Some(time),
                 ..
             }) => self.expires_at.max(time.add_ms(CLOSED_RETENTION_MS)),
-            ClaimState::Funded(_) | ClaimState::Closed(_) => return NEVER,
+            ClaimState::Extended | ClaimState::Funded(_) | ClaimState::Closed(_) => return NEVER,
             _ => self.expires_at,
         };
         time.add_ms(REMOVAL_DELAY_MS)
@@ -260,7 +262,13 @@ pub struct Hold {
 
 /// Returns the revision of a hold with the active `claims`.
 pub(crate) fn compute_revision(claims: &[Arc<Claim>]) -> String {
-    let versions = BTreeSet::from_iter(claims.iter().map(|claim| (claim.id.job_id, claim.version)));
+    // An extension is within a funding, which must still find the revision that it names.
+    let get_version = |claim: &Claim| claim.get_funding().map_or(0, |_| claim.version);
+    let versions = BTreeSet::from_iter(
+        claims
+            .iter()
+            .map(|claim| (claim.id.job_id, get_version(claim))),
+    );
     let hash = digest(&SHA256, &wire::encode(&versions));
     String::from_iter(hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")))
 }
@@ -277,7 +285,7 @@ impl Hold {
         claims.sort_by_key(|claim| claim.deadline);
         let states = claims.iter().map(|claim| match &claim.state {
             ClaimState::Funded(funding) => HoldState::Funded(funding.clone()),
-            ClaimState::Approved => HoldState::Approved,
+            ClaimState::Approved | ClaimState::Extended => HoldState::Approved,
             _ => HoldState::Pending,
         });
         let state = states.max()?;

@@ -36,6 +36,7 @@ pub(crate) struct ClaimStore {
     by_hold: BTreeSet<(String, ClaimId)>,
     removal_times: BTreeSet<(Timestamp, ClaimId)>,
     unsettled_ids: BTreeSet<ClaimId>,
+    extended_ids: BTreeSet<ClaimId>,
     funded_ids: BTreeSet<ClaimId>,
     unconfirmed_closure_ids: BTreeSet<ClaimId>,
     /// The claims whose outcomes this process has taken to the siblings.
@@ -55,6 +56,9 @@ impl ClaimStore {
         }
         if claim.is_unsettled() {
             set_presence(&mut self.unsettled_ids, claim.id, is_present);
+        }
+        if claim.state == ClaimState::Extended {
+            set_presence(&mut self.extended_ids, claim.id, is_present);
         }
         if claim.get_funding().is_some() {
             set_presence(&mut self.funded_ids, claim.id, is_present);
@@ -195,6 +199,10 @@ impl ClaimStore {
 
     pub fn list_unsettled_claims(&self) -> impl Iterator<Item = &Arc<Claim>> {
         self.unsettled_ids.iter().map(|id| &self.claims[id])
+    }
+
+    pub fn list_extended_claims(&self) -> impl Iterator<Item = &Arc<Claim>> {
+        self.extended_ids.iter().map(|id| &self.claims[id])
     }
 
     pub fn list_funded_claims(&self) -> impl Iterator<Item = &Arc<Claim>> {

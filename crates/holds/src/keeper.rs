@@ -262,6 +262,7 @@ impl HoldKeeper {
             self.settle_claims_forever(host),
             self.fetch_sibling_outcomes_forever(host),
             self.close_claims_forever(host),
+            self.close_extensions_forever(host),
             self.commit_changes_forever(host),
         );
     }

@@ -6,8 +6,11 @@
 //! one step. A sibling's fetch aborts the registered attempts of that hold. So of two concurrent attempts, one
 //! has the other's decision or is aborted. A fenced agent confirms nothing, and the fence gives the later
 //! decision the higher version.
+//!
+//! A decision can take any time to reach a sibling, at which the claim may have expired by then. So a funding first
+//! extends the claim, and funds it only if every agent had that extension before the expiry.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bulwark_types::{time::Timestamp, wire};
 use bytes::Bytes;
@@ -17,9 +20,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{HoldError, HoldKeeper, State, replication::SiblingMessage};
 use crate::{
     claim::{Claim, ClaimState, Closure, Funding, Hold, compute_revision},
+    expiry::ExpiryClocks,
     host::Host,
-    timing::{REPLICATION_TIMEOUT, RETRY_DELAY},
+    timing::{REPLICATION_TIMEOUT, RETRY_DELAY, SYNC_INTERVAL},
 };
+
+/// A funding has two steps, and one more for each check that enlarges the hold meanwhile.
+const MAX_FUNDING_STEP_COUNT: usize = 4;
 
 /// The undecided attempts to change one hold at this agent.
 #[derive(Default)]
@@ -71,27 +78,41 @@ fn check_revision(claims: &[Arc<Claim>], revision: Option<&str>) -> Result<(), H
         .ok_or(HoldError::Changed)
 }
 
+/// Returns whether each of `claims` is selected, or adds nothing to one that is.
+fn is_hold_covered(claims: &[Arc<Claim>], is_selected: impl Fn(&Claim) -> bool) -> bool {
+    (claims.iter())
+        .all(|claim| (claims.iter()).any(|other| is_selected(other) && other.covers_claim(claim)))
+}
+
+/// Returns whether `claim` is funded, or can neither be declined nor expire at any agent within `duration`.
+fn is_claim_fundable(
+    host: &impl Host,
+    clocks: &ExpiryClocks,
+    claim: &Claim,
+    duration: Duration,
+) -> bool {
+    let time = clocks.get_latest_time(claim, |shard| host.get_ledger_time(shard));
+    let is_unexpired = time.add_ms(duration.as_millis() as u64) <= claim.expires_at;
+    !claim.is_unsettled() && (is_unexpired || claim.get_funding().is_some())
+}
+
 impl State {
-    /// Returns whether each of the active `claims` of a hold can be funded, or adds nothing to one that can.
-    /// A claim must not be declined later, nor expire at any agent before the funding arrives there.
+    /// Returns whether the first step of a funding can cover the active `claims` of a hold in time.
     fn can_fund_claims(&mut self, host: &impl Host, claims: &[Arc<Claim>]) -> bool {
         let clocks = self.read_expiry_clocks(host);
-        let is_fundable = |claim: &Claim| {
-            let time = clocks.get_latest_time(claim, |shard| host.get_ledger_time(shard));
-            let end_time = time.add_ms(REPLICATION_TIMEOUT.as_millis() as u64);
-            !claim.is_unsettled() && claim.is_active(end_time)
-        };
-        let is_covered =
-            |claim| (claims.iter()).any(|other| is_fundable(other) && other.covers_claim(claim));
-        (claims.iter()).all(|claim| is_fundable(claim) || is_covered(claim))
+        is_hold_covered(claims, |claim| {
+            is_claim_fundable(host, &clocks, claim, REPLICATION_TIMEOUT)
+        })
     }
 
+    /// Decides the next step of a funding whose previous step has committed `extended_claims`.
     fn decide_funding(
         &mut self,
         host: &impl Host,
         hold_id: &str,
         loan_id: Option<&str>,
         revision: Option<&str>,
+        extended_claims: &[Arc<Claim>],
     ) -> Decision {
         let claims = self.list_active_claims(host, hold_id);
         let former_funding = claims.iter().filter_map(|claim| claim.get_funding()).max();
@@ -102,18 +123,57 @@ impl State {
         if !claims.iter().all(|claim| has_loan_id(claim)) {
             check_revision(&claims, revision)?;
         }
+        let (clocks, generation) = (
+            self.read_expiry_clocks(host),
+            self.membership.get_generation(),
+        );
+        let has_counted_everywhere = |claim: &Claim| {
+            let is_extended = extended_claims.iter().any(|other| other.id == claim.id);
+            (is_extended || claim.get_funding().is_some())
+                && is_claim_fundable(host, &clocks, claim, Duration::ZERO)
+        };
+        if !is_hold_covered(&claims, has_counted_everywhere) {
+            let extensions = (claims.iter())
+                .filter(|claim| is_claim_fundable(host, &clocks, claim, Duration::ZERO))
+                .map(|claim| match claim.is_changed() {
+                    true => claim.clone(),
+                    false => claim.with_change(ClaimState::Extended, generation),
+                });
+            return Ok(self
+                .can_fund_claims(host, &claims)
+                .then(|| extensions.collect()));
+        }
         let earliest_time =
             former_funding.map_or(Timestamp(0), |funding| funding.funded_at.add_ms(1));
         let state = ClaimState::Funded(Funding {
             funded_at: self.get_time(host).max(earliest_time),
             loan_id: loan_id.to_owned(),
         });
-        let is_fundable = self.can_fund_claims(host, &claims);
         let fund_claim = |claim: &Arc<Claim>| match has_loan_id(claim) {
             true => claim.clone(),
-            false => claim.with_change(state.clone(), self.membership.get_generation()),
+            false => claim.with_change(state.clone(), generation),
         };
-        Ok(is_fundable.then(|| claims.iter().map(fund_claim).collect()))
+        Ok(Some(claims.iter().map(fund_claim).collect()))
+    }
+
+    /// Lists the claims whose fundings have not got beyond the first step before their expiry.
+    fn list_expired_extensions(&mut self, host: &impl Host) -> Vec<Arc<Claim>> {
+        let clocks = self.read_expiry_clocks(host);
+        (self.store.list_extended_claims())
+            .filter(|claim| clocks.get_time(claim) > claim.expires_at)
+            .cloned()
+            .collect()
+    }
+
+    fn decide_expiry(&mut self, host: &impl Host, hold_id: &str) -> Decision {
+        let (state, generation) = (
+            ClaimState::Closed(Closure::default()),
+            self.membership.get_generation(),
+        );
+        let claims = (self.list_expired_extensions(host).into_iter())
+            .filter(|claim| claim.hold_id == hold_id)
+            .map(|claim| claim.with_change(state.clone(), generation));
+        Ok(Some(claims.collect()))
     }
 
     fn decide_deletion(
@@ -131,9 +191,9 @@ impl State {
             return Err(HoldError::Funded);
         }
         let deleted_claims = claims.iter().map(|claim| {
-            let state = match claim.get_funding() {
-                Some(_) => ClaimState::Closed(Closure::default()),
-                None => ClaimState::Deleted,
+            let state = match claim.is_changed() {
+                true => ClaimState::Closed(Closure::default()),
+                false => ClaimState::Deleted,
             };
             claim.with_change(state, self.membership.get_generation())
         });
@@ -260,8 +320,27 @@ impl HoldKeeper {
                 false => HoldError::Overdue,
             });
         }
-        let decide = |state: &mut State| state.decide_funding(host, hold_id, loan_id, revision);
-        Hold::from_claims(self.change_hold(host, hold_id, decide).await?).ok_or(HoldError::NotFound)
+        let mut claims = Vec::new();
+        for _ in 0..MAX_FUNDING_STEP_COUNT {
+            let decide =
+                |state: &mut State| state.decide_funding(host, hold_id, loan_id, revision, &claims);
+            claims = self.change_hold(host, hold_id, decide).await?;
+            if claims.iter().all(|claim| claim.get_funding().is_some()) {
+                return Hold::from_claims(claims).ok_or(HoldError::NotFound);
+            }
+        }
+        Err(HoldError::Contended)
+    }
+
+    pub(super) async fn close_extensions_forever(&self, host: &impl Host) {
+        loop {
+            sleep(SYNC_INTERVAL).await;
+            let claims = self.state.lock().list_expired_extensions(host);
+            for hold_id in BTreeSet::from_iter(claims.iter().map(|claim| &claim.hold_id)) {
+                let decide = |state: &mut State| state.decide_expiry(host, hold_id);
+                self.change_hold(host, hold_id, decide).await.ok();
+            }
+        }
     }
 
     /// Releases the claims of `hold_id`. It fails for a funded hold, unless `includes_funded` is set, and for a

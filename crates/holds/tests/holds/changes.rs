@@ -1,6 +1,6 @@
 //! Each funding, deletion and booking applies only to the state that it was meant for.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bulwark_holds::{
     HoldError,
@@ -163,6 +163,47 @@ fn funding_near_the_expiry_fails_unless_the_hold_has_never_stopped_counting() {
             assert!(funding.is_ok() || lead_ms < 2000);
         })
     }
+}
+
+#[test]
+fn funding_that_is_interrupted_until_the_expiry_succeeds_only_if_the_hold_has_never_stopped_counting()
+ {
+    let mut results = BTreeSet::new();
+    for cut_delay_ms in 0..240 {
+        run_world(0, 2, 1, async |world| {
+            let [first, second] = [0, 1].map(|index| world.get_process(index));
+            let request = Request {
+                ttl_ms: 5000,
+                ..build_request("h-1", 700)
+            };
+            first.run_check(request, Approved).await;
+            let cut_funder = async {
+                sleep_ms(cut_delay_ms).await;
+                let links = [
+                    (Node::Agent(0), Node::Agent(1)),
+                    (Node::Agent(1), Node::Shard(0)),
+                ];
+                world.cut_links.borrow_mut().extend(links);
+            };
+            let (funding, ()) = join(second.fund_hold(None, None), cut_funder).await;
+            sleep_ms(10_000).await;
+            let cents = first.count_cents(0).await.unwrap();
+            assert!(funding.is_err() || cents == 700, "{cut_delay_ms}");
+            world.cut_links.borrow_mut().clear();
+            sleep_ms(10_000).await;
+            for process in [&second, &first] {
+                assert_eq!(process.count_cents(0).await, Some(cents), "{cut_delay_ms}");
+                let expected = (cents == 700).then_some(700).ok_or(HoldError::NotFound);
+                assert_eq!(
+                    process.fund_hold(None, None).await,
+                    expected,
+                    "{cut_delay_ms}"
+                );
+            }
+            results.insert((funding.is_ok(), cents));
+        })
+    }
+    assert_eq!(results, [(false, 0), (false, 700), (true, 700)].into());
 }
 
 #[test]
