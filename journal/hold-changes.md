@@ -40,6 +40,7 @@ The model's seeds also had no fixed result, since Tokio wakes the receivers of a
 |---|---|
 | A hold is lost with every copy, or missed by an older file while two shards' outages swap | [No process can tell](bugs/single-copy-misses-hold.md#what-stays-and-why) that from a history without the hold |
 | After the recovery of a sole shard, a bank waits for each of its agents. An agent without its file waits for every shard. | The silent process can have the only copy of an approved hold, so a vote could approve wrongly |
+| A caller without `revision` can change the next hold of its `id` | [Its delayed copy is a valid new request](bugs/late-delete-releases-new-hold.md) |
 | A declined claim keeps its entries for its `ttl_seconds` | An earlier removal would tell the replicas the verdict |
 
 ## Tests

@@ -10,4 +10,10 @@ CLAIM6, found by an independent model tester. The design is in [the order of a h
 
 **Test.** `booked_hold_counts_beside_an_earlier_book_only`, and the model with `hold-booked-for-every-book.patch`.
 
-**Cost.** A booked claim stays in the borrower index for a week, the default `max_age_seconds` of a book. A book that is older than that is not covered.
+**A book that is over a week old**, under a larger `max_age_seconds`, still had neither. An agent now stores the latest booking of the claims that it has removed, and gives no vote from an earlier book.
+Keeping the claims for `max_age_seconds` would not do, since a bank raises that setting when it needs the old export. Test: `book_from_before_the_booking_of_a_removed_hold_gives_no_vote`, which fails without the check.
+
+**Open.** That time is lost with `data/holds`. The shards' register could keep it, at the cost of a new ledger format and of showing the replicas when loans are booked; that was not built.
+Refusing every book of over a week would stop banks with monthly exports.
+
+**Cost.** A booked claim stays in the borrower index for a week, the default `max_age_seconds` of a book.

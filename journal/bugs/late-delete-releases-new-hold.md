@@ -11,3 +11,6 @@ CLAIM3, found by an independent model tester. The design is in [the order of a h
 **Test.** `delayed_copy_of_a_finished_request_changes_nothing`, `test_delayed_copy_of_a_deletion_leaves_the_next_hold`, and the model with `hold-change-ignores-revision.patch`.
 
 **Cost.** One more request for each change by the client. A caller that sends no `revision` is not protected: the server cannot tell its copy from a new request.
+
+**Open.** No fix exists for that caller. A delayed copy and a deletion of the next hold are the same bytes at the same time, and the second must succeed. Requiring `revision` would break the documented calls.
+The expected failure is `delayed_deletion_without_a_revision_leaves_the_next_hold`.

@@ -10,6 +10,8 @@
 
 **Test.** `a_restarted_survivor_of_a_rollback_keeps_its_log`. It failed without the fix.
 
-**Limit.** The commit of the log's last entries is on no disk. A rollback that loses only those, about 100 ms, is noticed by the agents alone.
+**Limit.** The commit of the log's last entries is on no disk. A rollback that loses only those, about 100 ms, is noticed by the agents and the workers alone.
+The survivor's log then equals that of a leader that crashed before it sent its last entry, which must be overwritten, or every such crash would fence a replica. Storing the commit before each answer adds a round to every write,
+and reaches only a majority, which the survivor need not be in. `a_restarted_survivor_of_a_rollback_keeps_its_last_entry` is an expected failure.
 
 **Cost.** None.

@@ -58,6 +58,8 @@ Only shard 0 differs. With three shards, the copy is in a third. With a sibling 
 
 The same pair exists if the agent with the hold loses its disk, and a sibling whose fence the recovery has removed keeps its own. Both need the loss of an agent's disk and of all of a shard's, where a hold is promised to outlast one.
 
+Each pair's second history is an expected failure in `losses.rs`, whose name starts with `older_file_gives_no_vote_without_a_hold`.
+
 ## Claims that count too long
 
 The same tester saw three cases on real processes. Each can only decline. The second is fixed. In the other two no running process knows the outcome, and an unknown outcome must keep its claim.

@@ -128,7 +128,9 @@ impl Host for Agent {
             // A book with the rows of a later one is that one.
             as_of: book_claim.map(|claim| claim.as_of).or(lookup.as_of),
         };
-        for (index, amounts) in claims.list_amounts(&book) {
+        let held_amounts = (claims.list_amounts(&book))
+            .map_err(|error| core.log_error(error, Refusal::MissingHolds))?;
+        for (index, amounts) in held_amounts {
             lookup.positions[index].add_amounts(amounts);
         }
         Ok(Positions {

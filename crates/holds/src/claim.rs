@@ -181,8 +181,11 @@ impl Claim {
         matches!(self.state, ClaimState::Submitted | ClaimState::Admitted)
     }
 
-    /// Returns whether the state does not follow from the job, so that the shards must store it. No other
-    /// state is written to them, since the write would reveal the verdict.
+    pub fn has_outcome(&self) -> bool {
+        matches!(self.state, ClaimState::Approved | ClaimState::Declined)
+    }
+
+    /// Returns whether the state does not follow from the job, so that every shard must store it.
     pub fn is_changed(&self) -> bool {
         self.state >= ClaimState::Extended
     }

@@ -11,10 +11,11 @@ use bulwark_types::{
     ids::JobId,
     time::Timestamp,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{
     borrower_index::BorrowerIndex,
-    claim::{Claim, ClaimId, ClaimState, Hold},
+    claim::{Claim, ClaimId, ClaimState, Closure, Hold},
     expiry::ExpiryClocks,
     held_claims::{FundedLoan, HeldClaims, RowClaim},
     timing::REMOVAL_DELAY_MS,
@@ -27,8 +28,18 @@ fn set_presence<T: Ord>(set: &mut BTreeSet<T>, value: T, is_present: bool) {
     };
 }
 
+/// What remains of the closed claims that the store has removed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RemovedClosures {
+    /// An old backup of a shard can still have them as funded.
+    pub ids: BTreeSet<ClaimId>,
+    /// The latest of their bookings. An earlier book can lack a loan that no claim replaces.
+    pub min_book_as_of: Timestamp,
+}
+
 #[derive(Default)]
 pub(crate) struct ClaimStore {
+    pub removed_closures: RemovedClosures,
     claims: BTreeMap<ClaimId, Arc<Claim>>,
     /// The claims that can count.
     borrowers: BorrowerIndex,
@@ -75,6 +86,12 @@ impl ClaimStore {
     /// A change replaces the other claims of its job. They have the same request, and the change's agent may
     /// lack one, or know that it was refused while a sibling takes it for the approved one.
     pub fn merge_claim(&mut self, claim: &Arc<Claim>) -> bool {
+        if claim.is_changed()
+            && !claim.is_released()
+            && self.removed_closures.ids.contains(&claim.id)
+        {
+            return self.merge_claim(&claim.with_successor(ClaimState::Closed(Closure::default())));
+        }
         let claim = &match self.get_claim(claim.id) {
             Some(known) if known.copy_shard != claim.copy_shard => {
                 match claim.is_later_than(known) {
@@ -114,6 +131,12 @@ impl ClaimStore {
 
     pub fn remove_ended_claims(&mut self, time: Timestamp) {
         while let Some(&(_, id)) = self.removal_times.first().filter(|entry| entry.0 < time) {
+            if let ClaimState::Closed(closure) = &self.claims[&id].state {
+                let removed = &mut self.removed_closures;
+                removed.ids.insert(id);
+                let as_of = closure.booking.as_ref().map(|booking| booking.as_of);
+                removed.min_book_as_of = removed.min_book_as_of.max(as_of.unwrap_or_default());
+            }
             self.remove_claim(id);
         }
     }
@@ -305,6 +328,6 @@ impl ClaimStore {
                 loan: self.find_loan(claim),
             }));
         }
-        HeldClaims::new(epoch, claims)
+        HeldClaims::new(epoch, claims, self.removed_closures.min_book_as_of)
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cipher::{KeyNonce, decrypt_value, encrypt_value},
     claim::Claim,
-    claim_store::ClaimStore,
+    claim_store::{ClaimStore, RemovedClosures},
     expiry::{CountedClocks, ExpiryClocks},
     format_v1::ClaimV1,
     membership::{CompleteFences, Join},
@@ -25,6 +25,8 @@ const FRAME_SALT: u32 = 0;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Frame {
     pub claims: Vec<Arc<Claim>>,
+    /// Only in the first frame. The claims of later removals are still in the file.
+    pub removed_closures: Option<RemovedClosures>,
     pub cursors: BTreeMap<ShardId, HoldCursor>,
     pub join: Option<Join>,
     pub fences: CompleteFences,
@@ -36,6 +38,7 @@ pub(crate) struct Frame {
 impl Frame {
     pub fn build_store(&self) -> ClaimStore {
         let mut store = ClaimStore::default();
+        store.removed_closures = self.removed_closures.clone().unwrap_or_default();
         (self.claims.iter()).for_each(|claim| _ = store.merge_claim(claim));
         store
     }
@@ -93,6 +96,7 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
             tracing::warn!("the file of the holds is damaged or under another root secret");
             return Frame {
                 claims: state.claims,
+                removed_closures: state.removed_closures,
                 clocks: state.clocks,
                 ..Frame::default()
             };
@@ -102,6 +106,7 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
             .is_none_or(|nonce| Some(nonce) == last_nonce);
         state.claims.append(&mut frame.claims);
         frame.claims = state.claims;
+        frame.removed_closures = frame.removed_closures.or(state.removed_closures);
         (state, last_nonce, content) = (frame, nonce, rest);
     }
 }

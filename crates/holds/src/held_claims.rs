@@ -8,6 +8,11 @@ use bulwark_types::time::Timestamp;
 
 use crate::claim::{Amounts, Claim, Funding, compute_largest_amounts};
 
+/// Why a book gives no vote.
+#[derive(Debug, thiserror::Error)]
+#[error("the book can lack a loan whose hold has been removed; expected an as_of of at least {0}")]
+pub struct EarlierBook(Timestamp);
+
 /// A loan to look up in a book.
 #[derive(Clone)]
 pub struct FundedLoan {
@@ -49,12 +54,17 @@ pub struct HeldClaims {
     pub epoch: u64,
     /// In the order of [`RowClaim::get_hold_key`].
     claims: Vec<RowClaim>,
+    min_book_as_of: Timestamp,
 }
 
 impl HeldClaims {
-    pub(crate) fn new(epoch: u64, mut claims: Vec<RowClaim>) -> Self {
+    pub(crate) fn new(epoch: u64, mut claims: Vec<RowClaim>, min_book_as_of: Timestamp) -> Self {
         claims.sort_by(|a, b| a.get_hold_key().cmp(&b.get_hold_key()));
-        Self { epoch, claims }
+        Self {
+            epoch,
+            claims,
+            min_book_as_of,
+        }
     }
 
     /// Lists the loans to look up, in the book that supplies the positions and after this value was read.
@@ -63,7 +73,13 @@ impl HeldClaims {
     }
 
     /// Returns each hold's row index and amounts. `book` answers [`Self::list_loans`].
-    pub fn list_amounts(mut self, book: &BookedLoans) -> Vec<(usize, Amounts)> {
+    pub fn list_amounts(
+        mut self,
+        book: &BookedLoans,
+    ) -> Result<Vec<(usize, Amounts)>, EarlierBook> {
+        if book.as_of.is_some_and(|as_of| as_of < self.min_book_as_of) {
+            return Err(EarlierBook(self.min_book_as_of));
+        }
         let mut is_booked = book.is_booked.iter();
         self.claims.retain(|RowClaim { claim, loan, .. }| {
             let has_loan = loan.is_some() && is_booked.next() == Some(&true);
@@ -77,6 +93,6 @@ impl HeldClaims {
             (claims[0].row_index, amounts)
         };
         let holds = (self.claims).chunk_by(|a, b| a.get_hold_key() == b.get_hold_key());
-        holds.map(get_amounts).collect()
+        Ok(holds.map(get_amounts).collect())
     }
 }

@@ -91,6 +91,8 @@ struct State {
     membership: Membership,
     cursors: BTreeMap<ShardId, HoldCursor>,
     clocks: CountedClocks,
+    /// The claims whose outcomes their shards must store, since retention removes their jobs.
+    unstored_outcomes: BTreeMap<ShardId, Vec<Arc<Claim>>>,
     /// For each shard that has answered, the recovery ID of that answer and the claims to write there.
     outboxes: BTreeMap<ShardId, (u64, BTreeSet<ClaimId>)>,
     /// The changes that the file lacks.
@@ -128,7 +130,7 @@ impl State {
         let claim = self.store.get_claim(claim.id).expect("it has been merged");
         self.unwritten_claims.push(claim.clone());
         let is_new = former_copy_shard != Some(claim.copy_shard);
-        // A write after an outcome would reveal the verdict.
+        // A write that depends on an outcome would reveal the verdict.
         if is_new || claim.is_changed() || claim.state == ClaimState::Withdrawn {
             for (&shard, (recovery_id, ids)) in &mut self.outboxes {
                 if !list_stored_forms(claim, (shard, *recovery_id), &self.membership).is_empty() {
@@ -223,6 +225,7 @@ impl HoldKeeper {
             membership: Membership::new(agent_index, file.join, file.fences),
             cursors: file.cursors,
             clocks: file.clocks,
+            unstored_outcomes: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),
             write_count: 0,
@@ -261,6 +264,7 @@ impl HoldKeeper {
             self.restore_shards_forever(host),
             self.settle_claims_forever(host),
             self.fetch_sibling_outcomes_forever(host),
+            self.store_outcomes_forever(host),
             self.close_claims_forever(host),
             self.close_extensions_forever(host),
             self.commit_changes_forever(host),

@@ -24,6 +24,6 @@ pub mod timing;
 pub use claim::{Amounts, ClaimId, Funding, Hold, HoldState};
 pub use expiry::ClockReading;
 pub use file::{FILE_NAME, FileWrite, count_file_holds};
-pub use held_claims::{BookedLoans, FundedLoan, HeldClaims};
+pub use held_claims::{BookedLoans, EarlierBook, FundedLoan, HeldClaims};
 pub use host::{Host, JobOutcome};
 pub use keeper::{HoldError, HoldKeeper, NewClaim};

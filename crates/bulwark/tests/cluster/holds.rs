@@ -483,3 +483,25 @@ async fn bank_with_a_hold_cannot_declare_that_it_has_no_book() {
         422
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "CLAIM8: a check has not counted a hold")]
+async fn hold_from_after_the_statement_that_its_bank_has_no_book_counts() {
+    let workspace = Workspace::acquire().await;
+    let cluster = start_cluster(&workspace, 1, 1).await;
+    let [rival, desk] = [0, 1].map(|index| connect_bank(&cluster, index));
+    assert!(is_approved(&desk, &build_quote("b-1")).await);
+    let statement = run_successfully(cluster.get_directory(), "declare-no-book bank-01").await;
+    fs::write(cluster.get_directory().join("statement.json"), statement).unwrap();
+    assert!(is_approved(&desk, &build_application("b-1", "loan-1")).await);
+    assert!(!is_approved(&rival, &build_quote("b-1")).await);
+    run_authority(&cluster, "activate bank-01 --inquiry-only statement.json").await;
+    install_selectively(&cluster, |_| true).await;
+    let agent = cluster.get_process(parse_node("bank:bank-01")).unwrap();
+    wait_for_fault(&agent.admin_url, "a hold").await;
+    for _ in 0..50 {
+        let is_approved = is_approved(&rival, &build_quote("b-1")).await;
+        assert!(!is_approved, "CLAIM8: a check has not counted a hold");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

@@ -283,6 +283,36 @@ fn a_restarted_survivor_of_a_rollback_keeps_its_log() {
     assert!((1..12).contains(&repeated_leader_count));
 }
 
+/// No later entry certifies the last write, so the survivor's log equals one with an uncommitted end.
+#[test]
+#[should_panic(expected = "LEDGER4: the survivor has overwritten an acknowledged write")]
+fn a_restarted_survivor_of_a_rollback_keeps_its_last_entry() {
+    simulate(0, |world| async move {
+        let (survivor, others) = world.converge_shard().await;
+        sleep_ms(1000).await;
+        let backups = others.map(|index| world.copy_files(index));
+        assert!(world.write_to(survivor).await);
+        ALL.into_iter().for_each(|index| world.crash_replica(index));
+        let read_commands = async || {
+            let log = read_stored_log(world.get_disk(survivor), REPLICA_COUNT).await;
+            log.unwrap().commands
+        };
+        let (files, write) = (world.copy_files(survivor), read_commands().await.pop());
+        world.conditions.lock().is_data_loss_accepted = true;
+        for (index, backup) in others.into_iter().zip(backups) {
+            world.restart_with_files(index, backup);
+        }
+        world.restart_with_files(survivor, Files::new());
+        world.write_until_acknowledged().await;
+        world.restart_with_files(survivor, files);
+        sleep_ms(1000).await;
+        assert!(
+            read_commands().await.contains(&write.unwrap()),
+            "LEDGER4: the survivor has overwritten an acknowledged write"
+        );
+    });
+}
+
 #[test]
 fn a_copy_at_another_replica_starts_no_epoch_for_founders_without_disks() {
     run_trace(|world, l, [a, b, c, d]| async move {

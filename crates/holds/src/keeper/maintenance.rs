@@ -39,7 +39,7 @@ impl HoldKeeper {
             JobOutcome::Unknown if is_final => vec![claim.with_state(ClaimState::Unknown)],
             outcome => self.state.lock().list_settled_claims(job_id, outcome),
         };
-        self.merge_claims(&claims);
+        self.merge_outcomes(host, &claims);
         Ok(())
     }
 

@@ -130,6 +130,8 @@ impl HoldKeeper {
                     is_replacement,
                     frame: Frame {
                         claims,
+                        removed_closures: is_replacement
+                            .then(|| state.store.removed_closures.clone()),
                         cursors: state.cursors.clone(),
                         join,
                         fences,

@@ -139,6 +139,25 @@ fn delayed_copy_of_a_finished_request_changes_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "CLAIM3: a delayed deletion has released the next hold")]
+fn delayed_deletion_without_a_revision_leaves_the_next_hold() {
+    run_world(0, 1, 1, async |world| {
+        let process = world.get_process(0);
+        process.run_check(build_request("h-1", 700), Approved).await;
+        process.delete_hold(false, None).await.unwrap();
+        process.run_check(build_request("h-1", 20), Approved).await;
+        // It is also a new request, which must release that hold.
+        process.delete_hold(false, None).await.ok();
+        let cents = process.count_cents(0).await.unwrap();
+        assert_ne!(
+            cents, 0,
+            "CLAIM3: a delayed deletion has released the next hold"
+        );
+        assert_eq!(cents, 20);
+    })
+}
+
+#[test]
 fn funding_near_the_expiry_fails_unless_the_hold_has_never_stopped_counting() {
     for lead_ms in [60, 200, 1000, 2000] {
         run_world(0, 2, 1, async |world| {

@@ -381,3 +381,39 @@ fn bank_without_a_file_trusts_a_recovered_shard_only_if_it_is_newer_than_the_rec
         })
     }
 }
+
+#[test]
+#[should_panic(expected = "KW3: a vote lacks an approved hold")]
+fn older_file_gives_no_vote_without_a_hold_while_the_outages_of_two_shards_swap() {
+    run_world(0, 1, 2, async |world| {
+        let file = world.read_file(0);
+        world.set_shard_down(0, true);
+        let request = Request {
+            shard: 1,
+            ..build_request("h-1", 700)
+        };
+        world.get_process(0).run_check(request, Approved).await;
+        world.crash_agent(0);
+        world.set_shard_down(1, true);
+        world.set_shard_down(0, false);
+        world.replace_file(0, file);
+        sleep_ms(5000).await;
+        let cents = world.get_process(0).count_cents(0).await;
+        assert_ne!(cents, Some(0), "KW3: a vote lacks an approved hold");
+    })
+}
+
+#[test]
+#[should_panic(expected = "KL5: a vote lacks an approved hold")]
+fn older_file_gives_no_vote_without_a_hold_after_the_recovery_of_the_sole_shard() {
+    run_world(0, 1, 1, async |world| {
+        let (file, backup) = (world.read_file(0), world.shards.borrow()[0].clone());
+        let request = build_request("h-1", 700);
+        world.get_process(0).run_check(request, Approved).await;
+        world.recover_shard(0, &backup);
+        world.replace_file(0, file);
+        sleep_ms(5000).await;
+        let cents = world.get_process(0).count_cents(0).await;
+        assert_ne!(cents, Some(0), "KL5: a vote lacks an approved hold");
+    })
+}

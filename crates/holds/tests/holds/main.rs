@@ -9,4 +9,5 @@ mod faults;
 mod losses;
 mod model;
 mod releases;
+mod removals;
 mod support;

@@ -64,6 +64,7 @@ pub struct World {
     pub rng: RefCell<ChaCha8Rng>,
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
+    pub retention_ms: Cell<Option<u64>>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
     /// By how much the replicas' clocks have stepped back.
     pub clock_lead_ms: Cell<u64>,
@@ -107,6 +108,7 @@ pub fn run_world<T>(
             secret: Arc::new(RootSecret::generate(&mut rng)).into(),
             rng: rng.into(),
             has_lost_secret: false.into(),
+            retention_ms: None.into(),
             clock_steps: RefCell::default(),
             clock_lead_ms: 0.into(),
             unknown_clock: None.into(),
@@ -421,7 +423,7 @@ impl Process {
         let claims = (self.keeper).find_held_claims(self, history, rows, &schemes);
         let claims = claims.await.ok()?;
         let (book, epoch) = (world.read_book(claims.list_loans()), claims.epoch);
-        let (amounts, output) = (claims.list_amounts(&book).into_iter(), read_book());
+        let (amounts, output) = (claims.list_amounts(&book).ok()?.into_iter(), read_book());
         world.delay_message().await;
         let shard = &world.shards.borrow()[usize::from(shard)];
         // A recovery ends every batch.
@@ -484,6 +486,10 @@ impl Host for Process {
 
     fn get_agent_count(&self) -> u8 {
         self.world.agents.borrow().len() as u8
+    }
+
+    fn get_retention_ms(&self) -> Option<u64> {
+        self.world.retention_ms.get()
     }
 
     fn create_rng(&self) -> impl CryptoRng {

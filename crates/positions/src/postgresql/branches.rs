@@ -7,11 +7,10 @@ use anyhow::Result;
 
 use super::{
     catalog::{Dependency, ObjectKind, Relation},
-    change_log::DOLLAR_QUOTE,
     connection::Connection,
     definitions::Definitions,
     lineage::Lineage,
-    relation_texts::read_relation_texts,
+    relation_texts::{DOLLAR_QUOTE, read_relation_texts},
     union_operands::{Operand, UnionViews},
 };
 

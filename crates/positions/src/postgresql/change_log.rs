@@ -24,6 +24,7 @@ use super::{
         ReadStrategy, UNKNOWN_LOAN_IDS, format_null_id_condition, format_queries_for_ids,
         format_query_for_all_loans, format_query_for_each_loan,
     },
+    relation_texts::DOLLAR_QUOTE,
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
 };
 use crate::config::PostgresqlConfig;
@@ -36,8 +37,6 @@ const MAX_TRANSACTION_CHANGE_COUNT: u32 = 100_000;
 const MAX_READ_CHANGE_COUNT: u32 = 500_000;
 /// A row with longer keys logs the need for a snapshot, since an index entry has at most 2,704 bytes.
 const MAX_KEY_BYTE_COUNT: u32 = 2000;
-/// Delimits the bodies of the installed functions.
-pub const DOLLAR_QUOTE: &str = "$bulwark$";
 const INLINED_VIEWS_KEY: &str = "inlined_views";
 const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config node.toml` prints";
 /// The row triggers that fire after every `INSERT`, `UPDATE` and `DELETE`, whatever the session's role.

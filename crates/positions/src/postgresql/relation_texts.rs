@@ -9,6 +9,8 @@ use super::{
     timing::READ_TIMEOUT,
 };
 
+/// Delimits the bodies of the installed functions, which include such text.
+pub const DOLLAR_QUOTE: &str = "$bulwark$";
 /// A string literal, a parenthesis, or a name with its qualifiers.
 pub const TOKEN_PATTERN: &str =
     r#"'[^']*'|[()]|(?:(?:"[^"]*")+|[\w$]+)(?:\.(?:(?:"[^"]*")+|[\w$]+))*"#;

@@ -317,6 +317,22 @@ fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
 }
 
 #[test]
+#[should_panic(expected = "KW6: a damaged index has hidden a loan")]
+fn loan_that_a_damaged_partial_index_lacks_counts_at_once() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "ALTER TABLE loans DROP CONSTRAINT loans_pkey; CREATE INDEX open_loans ON loans (id) WHERE balance > 0; {}",
+        define_views("loans WHERE balance > 0")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    write_past_index(&server, "open_loans", NEW_LOAN);
+    let balance = wait_until(|| source.read_balance(APPLICANT));
+    assert_ne!(balance, 0, "KW6: a damaged index has hidden a loan");
+    assert_eq!(balance, NEW_DEBT);
+}
+
+#[test]
 fn index_with_an_outdated_collation_is_not_followed() {
     let server = Server::start();
     server.run_sql(

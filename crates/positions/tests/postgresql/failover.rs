@@ -75,6 +75,19 @@ fn as_of_of_the_booking_system_bounds_a_drill() {
 }
 
 #[test]
+#[should_panic(expected = "KW6: a drill has hidden a loan")]
+fn standby_that_is_promoted_while_its_unreachable_primary_books_loans_is_not_used() {
+    let (primary, promoted, connection, source) = start_pair();
+    primary.set_agent_access(false);
+    promoted.run_pg_ctl("promote");
+    primary.run_sql(NEW_LOAN);
+    // Without that loan this is a failover, after which the agent must answer.
+    let source = source.restart(&connection, FOLLOW);
+    let balance = wait_until(|| source.read_balance(APPLICANT));
+    assert_ne!(balance, 0, "KW6: a drill has hidden a loan");
+}
+
+#[test]
 fn promoted_standby_is_not_used_while_another_follows_the_unlisted_primary() {
     for has_own_standby in [false, true] {
         let primary = Server::start_followed();

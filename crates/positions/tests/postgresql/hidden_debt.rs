@@ -328,6 +328,22 @@ fn faults_that_the_totals_share_equal_right_books() {
 }
 
 #[test]
+#[should_panic(expected = "KW5: a half-loaded table has hidden a debt")]
+fn half_loaded_table_that_the_control_relation_reads_too_is_refused() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    // It is also the repayment of the debtor's loans.
+    server.run_sql("DELETE FROM loans; INSERT INTO loans VALUES (3, '200000001', 500, 5)");
+    source.assert_balance(CUSTOMER, 500);
+    assert_ne!(
+        source.read_balance(DEBTOR),
+        Ok(0),
+        "KW5: a half-loaded table has hidden a debt"
+    );
+}
+
+#[test]
 fn loan_whose_id_is_not_its_primary_key_is_not_hidden() {
     let server = Server::start();
     for expression in ["id % 4", "'L' || id", "'é' || id", "borrower || id"] {
