@@ -89,6 +89,7 @@ pub trait Host {
     fn send_to_worker(&self, worker: WorkerId, message: Bytes);
 
     /// Returns the output of `operation`, and a future that ends once all that it has staged is durable.
+    /// Operations run in the order of their first polls.
     async fn run_journal<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut Journal<Self::Storage>) -> Result<T, JournalError> + Send + 'static,

@@ -4,6 +4,7 @@ mod decisions;
 mod exchange;
 mod import;
 mod memory;
+mod sync;
 
 use std::{
     collections::BTreeMap,
@@ -16,11 +17,12 @@ use std::{
 use bulwark_storage::replace_file;
 use bulwark_types::{ids::Digest, time::Timestamp};
 
-use self::import::remove_imported_store;
 pub use self::{
     exchange::{ExchangeMessage, PendingExchange},
     memory::{MemoryJournal, MemoryTable},
+    sync::{CompletedSync, PendingSync},
 };
+use self::{import::remove_imported_store, sync::SyncingFrame};
 use crate::{
     budget::{BucketKey, BudgetRecord, Denial, Entry, Level, Limits, Query, Table},
     clock::{BudgetClock, HostTime},
@@ -31,7 +33,7 @@ use crate::{
         read_log,
     },
     position::{Cursor, Position},
-    record::{AuditRow, Frame, Record, State},
+    record::{AuditRow, Record, State},
     siblings::{Siblings, Ticket},
     timing::{ATTACHMENT_TIMEOUT, CLOCK_SAVE_INTERVAL, FLUSH_INTERVAL},
 };
@@ -104,6 +106,8 @@ pub struct Journal<S = Files> {
     clock: BudgetClock,
     sequence: u64,
     synced_sequence: u64,
+    /// Before this start, a sibling can have got a charge with a sequence number up to this, which the log lacks.
+    reserved_sequence: u64,
     /// Until this budget time, or the first attachment, the agent is not ready while it is detached.
     attachment_deadline: Option<Timestamp>,
     state: State,
@@ -113,6 +117,10 @@ pub struct Journal<S = Files> {
     has_cursor_changed: bool,
     staged_requests: Vec<Record>,
     staged_budget_records: Vec<BudgetRecord>,
+    /// Whether a staged record changes an earlier charge of this agent.
+    has_staged_retry: bool,
+    /// From [`Self::start_sync`] to [`Self::finish_sync`].
+    syncing_frame: Option<SyncingFrame>,
     siblings: Siblings,
     /// How much of this journal each sibling last reported to have.
     sibling_cursors: BTreeMap<u8, Option<Cursor>>,
@@ -137,12 +145,15 @@ impl<S> Journal<S> {
             clock,
             sequence,
             synced_sequence: 0,
+            reserved_sequence: 0,
             attachment_deadline: None,
             state,
             has_state_changed: true,
             has_cursor_changed: false,
             staged_requests: Vec::new(),
             staged_budget_records: Vec::new(),
+            has_staged_retry: false,
+            syncing_frame: None,
             siblings: Siblings::new(settings.limits, 0),
             sibling_cursors: BTreeMap::new(),
             first_open_segment: None,
@@ -190,6 +201,9 @@ impl Journal {
         let agent_count = started_count.unwrap_or(settings.limits.agent_count);
         journal.limits.agent_count = 0;
         journal.share_budgets(agent_count.max(settings.limits.agent_index + 1));
+        if journal.limits.agent_count > 1 {
+            journal.reserved_sequence = journal.sequence + exchange::MAX_UNSYNCED_SEQUENCE_COUNT;
+        }
         (journal.state.siblings.keys()).for_each(|&index| journal.siblings.expect_row(index));
         journal.try_finish_catch_up();
         // The snapshot moves past a gap only together with the state that accounts for it.
@@ -266,46 +280,6 @@ impl Journal {
         Ok(is_after_gap)
     }
 
-    /// Returns once everything staged would outlast a power loss. That takes one sync.
-    pub fn sync_rows(&mut self) -> Result<()> {
-        let mut records = take(&mut self.staged_requests);
-        if !self.staged_budget_records.is_empty() {
-            records.push(Record::Budgets(take(&mut self.staged_budget_records)));
-        }
-        if records.is_empty() && !self.has_state_changed {
-            return Ok(());
-        }
-        let is_truncated = self.storage.log.is_segment_truncated()?;
-        if is_truncated {
-            tracing::error!(
-                "the journal's open segment has been truncated, so its audit lines are lost"
-            );
-            self.storage.log.seal_segment()?;
-        }
-        let mut frame = Frame {
-            wall_time: self.wall_time,
-            clock: self.clock,
-            sequence: self.sequence,
-            records,
-        };
-        let has_changed = take(&mut self.has_state_changed) | take(&mut self.has_cursor_changed);
-        if has_changed || self.storage.log.starts_segment(&frame) {
-            frame.records.push(Record::State(self.build_stored_state()));
-        }
-        self.storage.log.append_frame(&frame)?;
-        self.synced_sequence = self.sequence;
-        if is_truncated || self.storage.index.is_memory_table_full() {
-            self.storage
-                .index
-                .start_flush(self.build_snapshot(self.storage.log.get_end()))?;
-            self.maintain_runs()?;
-        }
-        if is_truncated {
-            self.storage.index.finish_flush()?;
-        }
-        Ok(())
-    }
-
     /// Stages `rows` in order, and syncs once. A denied row does not affect the others.
     pub fn append_rows(&mut self, rows: &[Row]) -> Result<Vec<Result<Option<Ticket>, Denial>>> {
         let decisions = rows
@@ -357,7 +331,7 @@ impl Journal {
     }
 
     /// Saves the index and the budget time when they are due, merges runs, closes segments, and applies
-    /// retention and [`request_loss_acceptance`].
+    /// retention and [`request_loss_acceptance`]. No sync may be in progress.
     pub fn maintain_files(&mut self) -> Result<()> {
         self.storage.log.restore_head()?;
         self.storage.log.start_head_sync()?;

@@ -29,8 +29,8 @@ pub use clock::{HostTime, Uptime, format_date};
 pub use error::JournalError;
 pub use export::export_audit_lines;
 pub use journal::{
-    ExchangeMessage, Files, Journal, MemoryJournal, MemoryTable, PendingExchange, Row, Settings,
-    request_loss_acceptance,
+    CompletedSync, ExchangeMessage, Files, Journal, MemoryJournal, MemoryTable, PendingExchange,
+    PendingSync, Row, Settings, request_loss_acceptance,
 };
 pub use record::{AuditRow, Outcome};
 pub use siblings::{Release, Ticket};

@@ -29,7 +29,7 @@ use crate::{
     error::{JournalError, Result, WithPath},
     position::Position,
     record::Frame,
-    segment::{CLOSED_EXTENSION, Item, OPEN_EXTENSION, Segment, list_segments},
+    segment::{CLOSED_EXTENSION, Item, OPEN_EXTENSION, Segment, WrittenFrame, list_segments},
 };
 
 pub const JOURNAL_DIRECTORY: &str = "journal";
@@ -247,7 +247,7 @@ impl LogWriter {
             .map_or(Ok(()), |mut segment| segment.seal_tail())
     }
 
-    /// Returns the position after the last frame.
+    /// Returns the position after the last synced frame.
     pub fn get_end(&self) -> Position {
         match &self.segment {
             Some((segment, _)) => segment.position,
@@ -276,8 +276,8 @@ impl LogWriter {
         })
     }
 
-    /// Returns once `frame` would outlast a power loss.
-    pub fn append_frame(&mut self, frame: &Frame) -> Result<()> {
+    /// Writes `frame`. Until [`Self::finish_append`], the log may only be read.
+    pub fn start_append(&mut self, frame: &Frame) -> Result<WrittenFrame> {
         if self.starts_segment(frame) {
             self.seal_segment()?;
             let date = format_date(frame.wall_time);
@@ -291,8 +291,15 @@ impl LogWriter {
             self.next_segment += 1;
         }
         let (segment, _) = self.segment.as_mut().expect("a segment has been created");
-        let has_copy = segment.append_frame(frame)?;
-        self.write_head(!has_copy)
+        segment.write_frame(frame)
+    }
+
+    /// Records the `result` of the sync of `frame`.
+    pub fn finish_append(&mut self, frame: WrittenFrame, result: io::Result<()>) -> Result<()> {
+        let (segment, _) = self.segment.as_mut().expect("start_append has created it");
+        result.with_path(&segment.path)?;
+        segment.position.offset = frame.end_offset;
+        self.write_head(!frame.has_copy)
     }
 
     /// Writes the head to its path again if it has been moved, replaced or removed.
@@ -355,7 +362,7 @@ impl LogWriter {
             create_directory(&self.directory)?;
             file.rewind()?;
             replace_shared_file(path, |copy| io::copy(file, copy).map(drop))?;
-            *file = File::options().read(true).write(true).open(&path)?;
+            *file = File::options().read(true).write(true).open(&path)?.into();
             Ok(())
         };
         restore_file().with_path(path)

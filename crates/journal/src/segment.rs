@@ -15,6 +15,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bulwark_storage::{
@@ -91,10 +92,24 @@ pub enum Item {
     Tail,
 }
 
+/// A frame that has been written at a segment's position, and not yet synced.
+pub struct WrittenFrame {
+    file: Arc<File>,
+    pub end_offset: u64,
+    /// Whether it has fit a slot.
+    pub has_copy: bool,
+}
+
+impl WrittenFrame {
+    pub fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
 /// An open segment, and the position of the next read or write.
 pub struct Segment {
     pub path: PathBuf,
-    pub file: File,
+    pub file: Arc<File>,
     pub position: Position,
     /// In the order of their next use.
     slot_offsets: Vec<u64>,
@@ -111,7 +126,7 @@ impl Segment {
         content.resize(FIRST_FRAME_OFFSET as usize, 0);
         replace_private_file(&path, &content).with_path(&path)?;
         Ok(Self {
-            file: (File::options().read(true).write(true).open(&path)).with_path(&path)?,
+            file: Arc::new((File::options().read(true).write(true).open(&path)).with_path(&path)?),
             path,
             position: Position {
                 segment: number,
@@ -134,7 +149,7 @@ impl Segment {
             path: path.into(),
             file: match file {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                file => file.with_path(path)?,
+                file => file.with_path(path)?.into(),
             },
             position: Position::default(),
             slot_offsets: Vec::new(),
@@ -278,22 +293,14 @@ impl Segment {
         })
     }
 
-    /// Writes `bytes` at the position, and syncs the file.
-    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, self.position.offset)?;
-        self.file.sync_data()?;
-        self.position.offset += bytes.len() as u64;
-        Ok(())
-    }
-
-    /// Writes and syncs `frame` at the position of a created segment. Returns whether it fits a slot.
-    pub fn append_frame(&mut self, frame: &Frame) -> Result<bool> {
+    /// Writes `frame` at the position of a created segment. The caller moves the position after the sync.
+    pub fn write_frame(&mut self, frame: &Frame) -> Result<WrittenFrame> {
         let Position { salt, offset, .. } = self.position;
         let bytes = encode_frame(salt, frame);
         let (header, payload) = bytes.split_at(FRAME_HEADER_BYTES);
         let mut slot = [header, &offset.to_le_bytes(), payload].concat();
         let (end, fits_slot) = (offset + bytes.len() as u64, slot.len() as u64 <= SLOT_BYTES);
-        let mut write_frame = || {
+        let mut write_bytes = || {
             if end > self.allocated_length {
                 let zero_count = (end - FIRST_FRAME_OFFSET).min(MAX_PREALLOCATED_BYTES);
                 self.allocated_length = (end + zero_count).next_multiple_of(BLOCK_BYTES);
@@ -305,22 +312,28 @@ impl Segment {
                 self.file.write_all_at(&slot, self.slot_offsets[0])?;
                 self.slot_offsets.reverse();
             }
-            self.append_bytes(&bytes)
+            self.file.write_all_at(&bytes, offset)
         };
-        write_frame().with_path(&self.path)?;
-        Ok(fits_slot)
+        write_bytes().with_path(&self.path)?;
+        Ok(WrittenFrame {
+            file: self.file.clone(),
+            end_offset: end,
+            has_copy: fits_slot,
+        })
     }
 
     /// Replaces the zeros after the last frame with the end mark.
     pub fn append_end_mark(&mut self) -> Result<()> {
-        (self.file.set_len(self.position.offset))
-            .and_then(|()| self.append_bytes(&encode_frame(self.position.salt, &Frame::default())))
+        let Position { salt, offset, .. } = self.position;
+        (self.file.set_len(offset))
+            .and_then(|()| (self.file).write_all_at(&encode_frame(salt, &Frame::default()), offset))
+            .and_then(|()| self.file.sync_data())
             .with_path(&self.path)
     }
 
     /// Replaces the torn tail at the position with the end mark.
     pub fn seal_tail(&mut self) -> Result<()> {
-        self.file = (File::options().write(true).open(&self.path)).with_path(&self.path)?;
+        self.file = Arc::new((File::options().write(true).open(&self.path)).with_path(&self.path)?);
         // The end mark must not reach the disk before a frame that a crash left unsynced.
         (self.file.set_len(self.position.offset))
             .and_then(|()| self.file.sync_data())

@@ -3,9 +3,12 @@
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
-use bulwark_journal::timing::{
-    DETACHMENT_TIMEOUT, EXCHANGE_INTERVAL, EXCHANGE_TIMEOUT, HANDOVER_TIMEOUT, REGISTER_INTERVAL,
-    RETRY_DELAY,
+use bulwark_journal::{
+    Journal, JournalError,
+    timing::{
+        DETACHMENT_TIMEOUT, EXCHANGE_INTERVAL, EXCHANGE_TIMEOUT, HANDOVER_TIMEOUT,
+        REGISTER_INTERVAL, RETRY_DELAY,
+    },
 };
 use bulwark_messages::agent_api::AgentRequest;
 use bulwark_transport::Channel;
@@ -15,6 +18,7 @@ use bulwark_types::{
     wire,
 };
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -26,20 +30,48 @@ use crate::{
     contributor::{JournalUnavailable, list_arbitrating_shards},
 };
 
+/// How many exchanges with a responsive sibling can be in progress. Each repeats the records of the earlier ones.
+const MAX_EXCHANGE_COUNT: usize = 4;
+
 /// Answers the `request` of the authenticated `sibling`.
 pub async fn answer_exchange(agent: &Agent, sibling: AgentId, request: &[u8]) -> Option<Bytes> {
-    let request = wire::decode(request).ok()?;
-    let response = (agent.contributor.journal)
-        .run_without_sync(move |journal| journal.answer_exchange(sibling.index, request));
-    Some(wire::encode(&response.await.ok()?))
+    let (request, journal) = (wire::decode(request).ok()?, &agent.contributor.journal);
+    let answer =
+        journal.run_until_synced(move |journal| journal.answer_exchange(sibling.index, request));
+    Some(wire::encode(&answer.await.ok()?))
 }
 
-/// Returns `None` if the sibling or the journal fails.
-async fn exchange_until_complete(agent: &Agent, sibling: AgentId) -> Option<()> {
+/// Returns whether a register may need a write.
+fn set_responsive(journal: &mut Journal, sibling: AgentId, is_responsive: bool) -> bool {
+    journal.set_responsive(sibling.index, is_responsive)
+        || (is_responsive && !journal.is_attached())
+}
+
+/// Queues `update`, which returns whether a register may need a write. The waiting requests then queue their
+/// decisions right behind it, so one wake-up of the journal serves both.
+async fn update_link<T: Send + 'static>(
+    agent: &Agent,
+    update: impl FnOnce(&mut Journal) -> Result<(T, bool), JournalError> + Send + 'static,
+) -> Option<T> {
+    let signals = &agent.contributor.core.signals;
+    let update = agent.contributor.journal.run_without_sync(update);
+    signals.state_changed.send_replace(());
+    let (output, needs_register) = update.await.ok()?;
+    if needs_register {
+        signals.register_needed.send_replace(());
+    }
+    Some(output)
+}
+
+/// The sibling is responsive if this ends before `deadline`. Returns `None` if the sibling or the journal fails.
+async fn exchange_until_complete(agent: &Agent, sibling: AgentId, deadline: Instant) -> Option<()> {
     let journal = &agent.contributor.journal;
     loop {
-        let start = journal.run_without_sync(move |journal| journal.start_exchange(sibling.index));
-        let (request, pending) = start.await.ok()?;
+        let start = journal.run_operation(move |journal| journal.start_exchange(sibling.index));
+        let ((request, pending), sync) = start.await.ok()?;
+        if pending.must_await_sync {
+            sync.await.ok()?;
+        }
         let request = wire::encode(&AgentRequest::ExchangeJournals(wire::encode(&request)));
         let call = (agent.network).call(
             NodeId::Agent(sibling),
@@ -48,44 +80,52 @@ async fn exchange_until_complete(agent: &Agent, sibling: AgentId) -> Option<()> 
             EXCHANGE_TIMEOUT,
         );
         let response = wire::decode(&call.await.ok()?).ok()?;
-        let finish =
-            journal.run_without_sync(move |journal| journal.finish_exchange(pending, response));
-        if finish.await.ok()? {
+        let is_prompt = Instant::now() < deadline;
+        let finish = update_link(agent, move |journal| {
+            let is_complete = journal.finish_exchange(pending, response)?;
+            let needs_register = is_complete && is_prompt && set_responsive(journal, sibling, true);
+            Ok((is_complete, needs_register))
+        });
+        if finish.await? {
             return Some(());
         }
     }
 }
 
-async fn set_responsive(agent: &Agent, sibling: AgentId, is_responsive: bool) {
-    let update = agent.contributor.journal.run_without_sync(move |journal| {
-        let has_changed = journal.set_responsive(sibling.index, is_responsive);
-        Ok(has_changed || (is_responsive && !journal.is_attached()))
-    });
-    let signals = &agent.contributor.core.signals;
-    if let Ok(true) = update.await {
-        signals.register_needed.send_replace(());
+/// Returns whether `sibling` is responsive.
+async fn exchange_journals(agent: &Agent, sibling: AgentId) -> bool {
+    let deadline = Instant::now() + DETACHMENT_TIMEOUT;
+    let mut exchange = pin!(exchange_until_complete(agent, sibling, deadline));
+    let result = timeout_at(deadline, &mut exchange).await;
+    if result == Ok(Some(())) {
+        return true;
     }
-    signals.state_changed.send_replace(());
+    update_link(agent, move |journal| {
+        Ok(((), set_responsive(journal, sibling, false)))
+    })
+    .await;
+    match result {
+        Ok(_) => sleep(RETRY_DELAY).await,
+        Err(_) => _ = exchange.await,
+    }
+    false
 }
 
 async fn exchange_journals_forever(agent: Arc<Agent>, sibling: AgentId) {
     let mut requests = agent.contributor.core.signals.exchange_needed.subscribe();
+    let (mut exchanges, mut is_responsive) = (FuturesUnordered::new(), false);
     loop {
-        requests.mark_unchanged();
-        let mut exchange = pin!(exchange_until_complete(&agent, sibling));
-        let result = timeout(DETACHMENT_TIMEOUT, &mut exchange).await;
-        set_responsive(&agent, sibling, result == Ok(Some(()))).await;
-        match result {
-            Ok(Some(())) => drop(timeout(EXCHANGE_INTERVAL, requests.changed()).await),
-            Ok(None) => sleep(RETRY_DELAY).await,
-            Err(_) => {
-                exchange.await;
-                agent
-                    .contributor
-                    .core
-                    .signals
-                    .state_changed
-                    .send_replace(());
+        let max_count = if is_responsive { MAX_EXCHANGE_COUNT } else { 1 };
+        let request = async {
+            if is_responsive {
+                drop(timeout(EXCHANGE_INTERVAL, requests.changed()).await);
+            }
+            requests.mark_unchanged();
+        };
+        tokio::select! {
+            Some(result) = exchanges.next() => is_responsive = result,
+            () = request, if exchanges.len() < max_count => {
+                exchanges.push(exchange_journals(&agent, sibling));
             }
         }
     }
@@ -99,11 +139,14 @@ async fn update_register(
 ) -> Result<bool, JournalUnavailable> {
     let (journal, mut has_read, mut has_written) = (&agent.contributor.journal, false, false);
     loop {
-        let plan = journal.run_without_sync(move |journal| {
-            Ok(journal.plan_register_write(shard, records_sequence))
-        });
-        let write = plan.await?;
+        let plan = journal
+            .run_operation(move |journal| Ok(journal.plan_register_write(shard, records_sequence)));
+        let (write, sync) = plan.await?;
         let has_write = write.is_some();
+        // The write can rely on the end of a catch-up, which a crash must not undo.
+        if has_write {
+            sync.await?;
+        }
         if !has_write && has_read {
             return Ok(has_written);
         }

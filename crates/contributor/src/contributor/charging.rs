@@ -11,8 +11,11 @@ use bulwark_journal::{
     Denial, Journal, JournalError, Outcome, Release, Row, Table, Ticket,
     timing::{DETACHMENT_TIMEOUT, RELEASE_TIMEOUT},
 };
-use futures::future::join_all;
-use tokio::time::{Instant, timeout_at};
+use futures::future::{join, join_all};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 use tokio_util::sync::CancellationToken;
 
 use super::{Contributor, refunds::LedgerTimes};
@@ -74,6 +77,11 @@ impl PendingRow {
             Stage::Unstaged | Stage::Denied(..) => Decision::Deferred,
             Stage::Unreleased(..) | Stage::Decided => self.decision.clone(),
         }
+    }
+
+    fn may_charge(&self) -> bool {
+        matches!(self.stage, Stage::Unstaged | Stage::Denied(..))
+            && self.applicants.iter().any(|row| row.query.is_some())
     }
 
     /// Leaves only audit lines with `decision` to be staged.
@@ -188,23 +196,26 @@ impl<H: Host> Charging<'_, H> {
     ) -> Result<(), JournalUnavailable> {
         let (meter, mut rows) = (&self.contributor.delay_meter, take(&mut self.rows));
         let is_staging = has_stage(&rows, |stage| matches!(stage, Stage::Unstaged));
+        let may_charge = rows.iter().any(PendingRow::may_charge);
         let update = self.host.run_journal(move |journal| {
             rows.iter_mut()
                 .try_for_each(|row| update_row(row, journal))?;
             Ok(rows)
         });
+        // The first poll queues `update`, so the exchange starts right behind it and runs during its sync.
+        let request_exchange = async {
+            if may_charge {
+                self.contributor.signals.exchange_needed.send_replace(());
+            }
+        };
+        let update = meter.measure_wait(&mut self.storage_time, join(update, request_exchange));
         let sync;
-        (self.rows, sync) = meter.measure_wait(&mut self.storage_time, update).await?;
+        (self.rows, sync) = update.await.0?;
         let decisions = Vec::from_iter(self.rows.iter().map(PendingRow::get_decision));
         if !is_staging && decisions == self.decisions {
             return Ok(());
         }
         self.decisions = decisions;
-        if has_stage(&self.rows, |stage| {
-            matches!(stage, Stage::Unreleased(_, None))
-        }) {
-            self.contributor.signals.exchange_needed.send_replace(());
-        }
         before_sync(&self.decisions);
         meter.measure_wait(&mut self.storage_time, sync).await
     }
@@ -220,7 +231,8 @@ impl<H: Host> Charging<'_, H> {
             let (times, is_timed_out) = (LedgerTimes::new(host), Instant::now() >= deadline);
             let must_defer = self.deferral.is_cancelled();
             let stage_row = move |row: &mut PendingRow, journal: &mut Journal<H::Storage>| {
-                row.stage_or_refuse(journal, &times, is_timed_out, must_defer)
+                row.stage_or_refuse(journal, &times, is_timed_out, must_defer)?;
+                row.release_or_withdraw(journal, false, must_defer)
             };
             self.update_rows(stage_row, &mut before_sync).await?;
             if !has_stage(&self.rows, |stage| matches!(stage, Stage::Denied(..))) {
@@ -237,23 +249,20 @@ impl<H: Host> Charging<'_, H> {
         }
     }
 
-    async fn release_rows(&mut self) -> Result<(), JournalUnavailable> {
+    /// `changes` is older than the rows' last decisions.
+    async fn release_rows(
+        &mut self,
+        mut changes: watch::Receiver<()>,
+    ) -> Result<(), JournalUnavailable> {
         let (signals, deadline) = (&self.contributor.signals, Instant::now() + RELEASE_TIMEOUT);
-        let mut changes = signals.state_changed.subscribe();
         let mut has_asked_ledger = false;
-        while has_stage(&self.rows, |stage| matches!(stage, Stage::Unreleased(..))) {
-            let (is_timed_out, must_defer) =
-                (Instant::now() >= deadline, self.deferral.is_cancelled());
-            let release_row = move |row: &mut PendingRow, journal: &mut Journal<H::Storage>| {
-                row.release_or_withdraw(journal, is_timed_out, must_defer)
-            };
-            self.update_rows(release_row, |_| {}).await?;
+        loop {
             let releases = self.rows.iter().filter_map(|row| match row.stage {
                 Stage::Unreleased(_, release) => release,
                 _ => None,
             });
             let Some(release) = releases.max() else {
-                break;
+                return Ok(());
             };
             if release != Release::AwaitsSibling {
                 signals.register_needed.send_replace(());
@@ -269,8 +278,13 @@ impl<H: Host> Charging<'_, H> {
                 }
                 _ => drop(change.await),
             }
+            let (is_timed_out, must_defer) =
+                (Instant::now() >= deadline, self.deferral.is_cancelled());
+            let release_row = move |row: &mut PendingRow, journal: &mut Journal<H::Storage>| {
+                row.release_or_withdraw(journal, is_timed_out, must_defer)
+            };
+            self.update_rows(release_row, |_| {}).await?;
         }
-        Ok(())
     }
 
     /// Makes the calls to the ledger that the rows need. Returns false if `deferral` comes first.
@@ -335,7 +349,9 @@ impl Contributor {
             decisions: rows.iter().map(|row| row.decision.clone()).collect(),
             rows,
         };
-        if charging.stage_rows(before_sync).await.is_err() || charging.release_rows().await.is_err()
+        let changes = self.signals.state_changed.subscribe();
+        if charging.stage_rows(before_sync).await.is_err()
+            || charging.release_rows(changes).await.is_err()
         {
             // An earlier refusal stands, so that it never reads as an outage.
             for decision in &mut charging.decisions {

@@ -22,6 +22,10 @@ impl<S: Table> Journal<S> {
         }
     }
 
+    fn get_next_sequence(&self) -> u64 {
+        self.sequence.max(self.reserved_sequence) + 1
+    }
+
     pub(super) fn try_finish_catch_up(&mut self) {
         let is_ready = |floor: &Level| {
             self.siblings.has_exchanged_with_all()
@@ -38,7 +42,7 @@ impl<S: Table> Journal<S> {
                 self.state.floor = self.state.floor.raise_to(floor, self.limits.get_capacity())
             }
             Some(Some(Loss::Share(keys))) => {
-                self.sequence += 1;
+                self.sequence = self.get_next_sequence();
                 (self.state.losses).add_loss(self.sequence, floor.time, keys, self.limits);
             }
             Some(Some(Loss::Nothing)) | None => {}
@@ -92,12 +96,15 @@ impl<S: Table> Journal<S> {
         if self.siblings.is_key_fenced(&query.keys.key) {
             return Ok(Err(Denial::Exhausted(Vec::new())));
         }
-        let sequence = self.sequence + 1;
+        let sequence = self.get_next_sequence();
         let payment = self
             .get_budgets()
             .charge_query(query, sequence, is_committed)?;
         Ok(payment.map(|payment| {
-            self.sequence += u64::from(is_committed);
+            if is_committed {
+                self.sequence = sequence;
+                self.has_staged_retry |= payment.sequence != sequence;
+            }
             (is_committed && self.limits.agent_count > 1).then_some(Ticket {
                 key: query.keys.key,
                 sequence,
@@ -252,6 +259,10 @@ impl<S: Table> Journal<S> {
     /// Records whether a sibling completes exchanges within [`crate::timing::DETACHMENT_TIMEOUT`].
     /// Returns whether that is a change.
     pub fn set_responsive(&mut self, sibling_index: u8, is_responsive: bool) -> bool {
+        if !is_responsive {
+            // Each message of the sibling renews its cursor, so no page is read again for one that is down.
+            self.sibling_cursors.remove(&sibling_index);
+        }
         self.siblings.set_responsive(sibling_index, is_responsive)
     }
 

@@ -2,7 +2,12 @@
 //!
 //! A request and its response each carry one page of the sender's log, from the receiver's cursor. A
 //! receiver without a valid cursor first gets a scan of the sender's index. Records that change the
-//! receiver's budgets are synced to its own log before it reports the new cursor.
+//! receiver's budgets are synced to its own log before a response reports the new cursor.
+//!
+//! The last page also has the records that the sender has yet to sync, so both journals sync a charge at the
+//! same time. No cursor includes those. If the sender then loses one, the receiver has a charge whose contribution
+//! never left, which the ledger refunds. No other charge may get the same ID or replace the same version, so a
+//! start skips the sequence numbers that can have been sent, and a request with a retry awaits its own sync.
 
 use bulwark_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -18,13 +23,15 @@ use crate::{
 
 /// A charge takes at most 250 bytes, so a page fits a message of 1 MiB.
 const MAX_PAGE_CHARGE_COUNT: usize = 3000;
+/// A message that leaves before its sender's sync is at most this far ahead of the synced sequence number.
+pub const MAX_UNSYNCED_SEQUENCE_COUNT: u64 = 1 << 14;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Page {
     /// `None` is the start of a scan.
     start: Option<Cursor>,
     end: Cursor,
-    /// Whether `end` is the end of the sender's log.
+    /// Whether `end` is the end of the sender's log, and `records` ends with all of its unsynced ones.
     is_last: bool,
     records: Vec<BudgetRecord>,
 }
@@ -46,8 +53,10 @@ pub struct ExchangeMessage {
     is_catching_up: bool,
     floor: Level,
     losses: Losses,
-    /// How much of the receiver's journal the sender has on disk.
+    /// How much of the receiver's journal the sender has.
     cursor: Option<Cursor>,
+    /// Whether this is the response to a request with a last page, all of which the sender has on disk.
+    has_whole_journal: bool,
     /// `None` until the sender knows the receiver's cursor.
     page: Option<Page>,
 }
@@ -57,8 +66,8 @@ pub struct ExchangeMessage {
 pub struct PendingExchange {
     sibling_index: u8,
     sequence: u64,
-    /// The end of the log, if the request's page reaches it.
-    end: Option<Cursor>,
+    /// Whether the request may leave only once all that is staged is durable.
+    pub must_await_sync: bool,
 }
 
 impl Journal {
@@ -120,10 +129,16 @@ impl Journal {
             // Frames without charges count too, since reading them delays other requests.
             (position, charge_count) = (segment.position, charge_count + 1);
         }
-        (page.end, page.is_last) = (
-            Cursor::Log(position, 0),
-            position == self.storage.log.get_end(),
-        );
+        let unsynced_records = (self.syncing_frame.iter())
+            .flat_map(|frame| &frame.budget_records)
+            .chain(&self.staged_budget_records);
+        charge_count += unsynced_records.clone().map(count_charges).sum::<usize>();
+        page.end = Cursor::Log(position, 0);
+        page.is_last = position == self.storage.log.get_end()
+            && (charge_count <= MAX_PAGE_CHARGE_COUNT || unsynced_records.clone().next().is_none());
+        if page.is_last {
+            page.records.extend(unsynced_records.cloned());
+        }
         Ok(true)
     }
 
@@ -144,9 +159,13 @@ impl Journal {
     }
 
     fn build_message(&mut self, sibling_index: u8) -> Result<ExchangeMessage> {
-        self.sync_rows()?;
-        // Each message of the sibling renews its cursor, so no page is read again for one that is down.
-        let sibling_cursor = self.sibling_cursors.remove(&sibling_index);
+        let page = (self.sibling_cursors.get(&sibling_index).copied())
+            .map(|cursor| self.read_page(cursor))
+            .transpose()?;
+        // Concurrent exchanges each need a last page, but would repeat any other one in vain.
+        if page.as_ref().is_some_and(|page| !page.is_last) {
+            self.sibling_cursors.remove(&sibling_index);
+        }
         Ok(ExchangeMessage {
             time: self.clock.time,
             sequence: self.sequence,
@@ -155,9 +174,8 @@ impl Journal {
             floor: self.state.floor,
             losses: self.state.losses.clone(),
             cursor: (self.state.siblings.get(&sibling_index)).and_then(|sibling| sibling.cursor),
-            page: sibling_cursor
-                .map(|cursor| self.read_page(cursor))
-                .transpose()?,
+            has_whole_journal: false,
+            page,
         })
     }
 
@@ -195,7 +213,13 @@ impl Journal {
             return Ok(false);
         }
         // The cursor is saved with the next frame. Until then, a crash only repeats records.
-        (sibling.cursor, self.has_cursor_changed) = (Some(page.end), true);
+        if page.start.is_none()
+            || sibling
+                .cursor
+                .is_none_or(|cursor| !cursor.includes(page.end))
+        {
+            (sibling.cursor, self.has_cursor_changed) = (Some(page.end), true);
+        }
         for mut record in page.records {
             record.shift_time(offset_ms);
             self.get_budgets().apply_sibling_record(record)?;
@@ -203,7 +227,7 @@ impl Journal {
         Ok(page.is_last)
     }
 
-    /// Returns a request for the sibling with `sibling_index`.
+    /// Returns a request for the sibling with `sibling_index`. Several exchanges can be in progress.
     pub fn start_exchange(
         &mut self,
         sibling_index: u8,
@@ -212,19 +236,27 @@ impl Journal {
         let pending = PendingExchange {
             sibling_index,
             sequence: message.sequence,
-            end: (message.page.as_ref()).and_then(|page| page.is_last.then_some(page.end)),
+            must_await_sync: self.has_state_changed
+                || self.has_staged_retry
+                || (self.syncing_frame.as_ref()).is_some_and(|frame| frame.is_private)
+                || self.sequence > self.synced_sequence + MAX_UNSYNCED_SEQUENCE_COUNT
+                // The unsynced records may be too many for a page.
+                || message.page.as_ref().is_none_or(|page| !page.is_last),
         };
         Ok((message, pending))
     }
 
-    /// Applies and syncs a sibling's `request`, and returns the response.
+    /// Applies a sibling's `request`. The response may leave once all that is staged is durable.
     pub fn answer_exchange(
         &mut self,
         sibling_index: u8,
         request: ExchangeMessage,
     ) -> Result<ExchangeMessage> {
-        self.apply_message(sibling_index, request)?;
-        let response = self.build_message(sibling_index)?;
+        let has_whole_journal = self.apply_message(sibling_index, request)?;
+        let response = ExchangeMessage {
+            has_whole_journal,
+            ..self.build_message(sibling_index)?
+        };
         // Otherwise this agent's next request would have no page, and its charges would wait for a second one.
         if let Some(page) = &response.page {
             self.sibling_cursors.insert(sibling_index, Some(page.end));
@@ -238,8 +270,7 @@ impl Journal {
         pending: PendingExchange,
         response: ExchangeMessage,
     ) -> Result<bool> {
-        let is_delivered =
-            (response.cursor.zip(pending.end)).is_some_and(|(cursor, end)| cursor.includes(end));
+        let is_delivered = response.has_whole_journal;
         let is_complete = self.apply_message(pending.sibling_index, response)? && is_delivered;
         if is_complete {
             (self.siblings).record_confirmation(

@@ -1,9 +1,12 @@
 //! A seeded model of real journals under crashes, lost disks, added shards, arbitrary timeouts, and
 //! messages that are lost, late or repeated. `SIMULATION_SEEDS=START..END` selects the seeds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
 
-use bulwark_journal::{ExchangeMessage, PendingExchange, Release, Ticket};
+use bulwark_journal::{ExchangeMessage, PendingExchange, PendingSync, Release, Ticket};
 use bulwark_types::{
     ids::ShardId,
     sibling_register::{SiblingRegister, SiblingWrite},
@@ -35,12 +38,29 @@ enum Payload {
 /// The caller's index, its peer, and the number of the call.
 type Call = (usize, Peer, u32);
 
+/// What leaves an agent once all that it has staged is durable.
+enum Output {
+    Message(Call, Box<Payload>),
+    /// With the borrower and the job.
+    Contribution(u32, u32),
+}
+
+#[derive(Default)]
+struct Disk {
+    staged_outputs: Vec<Output>,
+    sync: Option<(Option<PendingSync>, Vec<Output>)>,
+}
+
 struct Model {
     bank: TestBank,
     rng: ChaCha8Rng,
     messages: Vec<(Call, Payload)>,
-    /// The number of the call whose response each caller awaits.
-    open_calls: BTreeMap<(usize, Peer), u32>,
+    /// The numbers of the calls whose responses each caller awaits.
+    open_calls: BTreeMap<(usize, Peer), BTreeSet<u32>>,
+    /// Whether syncs are steps of their own, and exchanges overlap. Otherwise each operation is synced at once.
+    is_pipelined: bool,
+    /// By the agent's index.
+    disks: Vec<Disk>,
     cut_links: BTreeSet<(usize, Peer)>,
     /// The shards in each agent's topology.
     shard_counts: Vec<usize>,
@@ -72,16 +92,57 @@ impl Model {
         (index, peers.choose(&mut self.rng).unwrap())
     }
 
+    /// Finishes the sync of the agent with `index`, or starts one.
+    fn advance_sync(&mut self, index: usize) {
+        let (journal, disk) = (
+            self.bank.agents[index].get_journal(),
+            &mut self.disks[index],
+        );
+        let Some((sync, outputs)) = disk.sync.take() else {
+            disk.sync = Some((
+                journal.start_sync().unwrap(),
+                take(&mut disk.staged_outputs),
+            ));
+            return;
+        };
+        if let Some(sync) = sync {
+            journal.finish_sync(sync.wait_for_disk()).unwrap();
+        }
+        for output in outputs {
+            match output {
+                Output::Message(call, payload) => self.messages.push((call, *payload)),
+                Output::Contribution(borrower, job) => {
+                    self.released_jobs.entry(borrower).or_default().insert(job);
+                }
+            }
+        }
+    }
+
+    fn sync_journal(&mut self, index: usize) {
+        let step_count = 2 + usize::from(self.disks[index].sync.is_some());
+        (0..step_count).for_each(|_| self.advance_sync(index));
+    }
+
+    fn send_after_sync(&mut self, index: usize, output: Output) {
+        self.disks[index].staged_outputs.push(output);
+        if !self.is_pipelined {
+            self.sync_journal(index);
+        }
+    }
+
     fn start_call(&mut self, step: u32) {
         let (index, peer) = self.choose_link();
-        let is_waiting = self.open_calls.contains_key(&(index, peer));
+        let is_waiting =
+            (self.open_calls.get(&(index, peer))).is_some_and(|calls| !calls.is_empty());
         if is_waiting && self.rng.random_bool(0.7) {
             return;
         }
+        let overlaps =
+            self.is_pipelined && matches!(peer, Peer::Agent(_)) && self.rng.random_bool(0.5);
         let journal = self.bank.agents[index].get_journal();
         let payload = match peer {
             Peer::Agent(sibling) => {
-                if is_waiting {
+                if is_waiting && !overlaps {
                     journal.set_responsive(sibling as u8, false);
                 }
                 let (request, pending) = journal.start_exchange(sibling as u8).unwrap();
@@ -96,8 +157,19 @@ impl Model {
                 )
             }
         };
-        self.open_calls.insert((index, peer), step);
-        self.messages.push(((index, peer, step), payload));
+        let calls = self.open_calls.entry((index, peer)).or_default();
+        calls.retain(|_| overlaps);
+        calls.insert(step);
+        let must_await_sync = match payload {
+            Payload::Request(_, pending) => pending.must_await_sync || !self.is_pipelined,
+            _ => self.is_pipelined && matches!(payload, Payload::Write(Some(_))),
+        };
+        match must_await_sync {
+            true => {
+                self.send_after_sync(index, Output::Message((index, peer, step), payload.into()))
+            }
+            false => self.messages.push(((index, peer, step), payload)),
+        }
     }
 
     fn deliver_message(&mut self) {
@@ -118,21 +190,18 @@ impl Model {
                 let response = self.bank.agents[target]
                     .get_journal()
                     .answer_exchange(index as u8, request);
-                return self
-                    .messages
-                    .push((call, Payload::Response(response.unwrap(), pending)));
+                let response = Payload::Response(response.unwrap(), pending);
+                self.send_after_sync(target, Output::Message(call, response.into()));
             }
-            Payload::Write(_) if self.is_sealed && target == 1 => return,
+            Payload::Write(_) if self.is_sealed && target == 1 => {}
             Payload::Write(write) => {
                 let register = &mut self.bank.registers[target];
                 if let Some(write) = write {
                     register.apply_write(index as u8, write);
                 }
-                return self
-                    .messages
-                    .push((call, Payload::Register(register.clone())));
+                (self.messages).push((call, Payload::Register(register.clone())));
             }
-            _ if self.open_calls.get(&(index, peer)) != Some(&number) => return,
+            _ if !(self.open_calls.entry((index, peer)).or_default()).remove(&number) => {}
             Payload::Response(response, pending) => {
                 let journal = self.bank.agents[index].get_journal();
                 if journal.finish_exchange(pending, response).unwrap() {
@@ -143,7 +212,6 @@ impl Model {
                 .get_journal()
                 .record_register(ShardId(target as u16), register),
         }
-        self.open_calls.remove(&(index, peer));
     }
 
     fn request_contribution(&mut self, step: u32) {
@@ -151,8 +219,12 @@ impl Model {
         let borrower = step / STEPS_PER_BORROWER + self.rng.random_range(0..2);
         let job = self.rng.random_range(0..12);
         let query = build_retry(borrower, job, self.rng.random_range(0..2));
-        if let Ok(Some(ticket)) = self.bank.agents[index].charge_query(query) {
+        let journal = self.bank.agents[index].get_journal();
+        for ticket in (journal.stage_check(&[build_row(query)]).unwrap()).unwrap_or_default() {
             self.tickets.push((index, ticket, borrower, job));
+        }
+        if !self.is_pipelined {
+            self.sync_journal(index);
         }
     }
 
@@ -164,6 +236,9 @@ impl Model {
                 .random_bool(0.5)
                 .then(|| journal.decide_release(ticket).unwrap())
             {
+                Some(Release::Granted) if self.is_pipelined => {
+                    (self.disks[index].staged_outputs).push(Output::Contribution(borrower, job))
+                }
                 Some(Release::Granted) => {
                     self.released_jobs.entry(borrower).or_default().insert(job);
                 }
@@ -180,6 +255,9 @@ impl Model {
         let (index, peer) = self.choose_link();
         // A disk is lost only while a sibling has its journal.
         if let Peer::Agent(sibling) = peer {
+            [sibling, index]
+                .into_iter()
+                .for_each(|index| self.sync_journal(index));
             self.bank.exchange_journals(sibling, index);
             self.bank.agents[sibling].get_journal().sync_rows().unwrap();
             self.bank.agents[index].restore_backup(&Vec::new());
@@ -189,6 +267,7 @@ impl Model {
 
     fn restart_agent(&mut self, index: usize) {
         self.bank.restart_agent(index);
+        self.disks[index] = Disk::default();
         self.shard_counts[index] = self.bank.registers.len();
         self.open_calls.retain(|link, _| link.0 != index);
         self.tickets.retain(|ticket| ticket.0 != index);
@@ -242,7 +321,7 @@ impl Model {
 }
 
 /// Returns the number of budgets that were used up.
-fn run_seed(seed: u64, fault: ExtraFault) -> usize {
+fn run_seed(seed: u64, fault: ExtraFault, is_pipelined: bool) -> usize {
     let has_damage = fault == ExtraFault::Damage;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (agent_count, shard_count) = (rng.random_range(2..=3), rng.random_range(1..=2));
@@ -252,6 +331,8 @@ fn run_seed(seed: u64, fault: ExtraFault) -> usize {
         rng,
         messages: Vec::new(),
         open_calls: BTreeMap::new(),
+        is_pipelined,
+        disks: (0..agent_count).map(|_| Disk::default()).collect(),
         cut_links: BTreeSet::new(),
         shard_counts: vec![shard_count; agent_count.into()],
         tickets: Vec::new(),
@@ -264,6 +345,10 @@ fn run_seed(seed: u64, fault: ExtraFault) -> usize {
             let index = model.choose_link().0;
             model.bank.damage_journal(index);
             model.restart_agent(index);
+        }
+        if is_pipelined && model.rng.random_bool(0.5) {
+            let index = model.choose_link().0;
+            model.advance_sync(index);
         }
         match model.rng.random_range(0..1000) {
             0..3 if has_damage && step >= DAMAGE_STEP => {}
@@ -278,6 +363,7 @@ fn run_seed(seed: u64, fault: ExtraFault) -> usize {
             _ => model.deliver_message(),
         }
     }
+    (0..agent_count.into()).for_each(|index| model.sync_journal(index));
     if model.is_sealed {
         model.advance_retirement();
     }
@@ -318,11 +404,16 @@ fn run_seeds(fault: ExtraFault, min_exhausted_count: usize) {
     let range = std::env::var("SIMULATION_SEEDS").unwrap_or("0..200".into());
     let (start, end) = range.split_once("..").unwrap();
     let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
-    let exhausted_count: usize = seeds.clone().map(|seed| run_seed(seed, fault)).sum();
-    assert!(
-        exhausted_count > min_exhausted_count * seeds.count(),
-        "only {exhausted_count} budgets were used up"
-    );
+    for is_pipelined in [false, true] {
+        let counts = seeds
+            .clone()
+            .map(|seed| run_seed(seed, fault, is_pipelined));
+        let exhausted_count: usize = counts.sum();
+        assert!(
+            exhausted_count > min_exhausted_count * seeds.clone().count(),
+            "only {exhausted_count} budgets were used up, with is_pipelined = {is_pipelined}"
+        );
+    }
 }
 
 #[test]

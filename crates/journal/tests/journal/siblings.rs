@@ -80,10 +80,14 @@ impl TestBank {
                 .get_journal()
                 .start_exchange(to as u8)
                 .unwrap();
+            if pending.must_await_sync {
+                self.agents[from].get_journal().sync_rows().unwrap();
+            }
             let response = self.agents[to]
                 .get_journal()
                 .answer_exchange(from as u8, request)
                 .unwrap();
+            self.agents[to].get_journal().sync_rows().unwrap();
             assert!(postcard::to_stdvec(&response).unwrap().len() < 1 << 20);
             if self.agents[from]
                 .get_journal()
@@ -731,4 +735,57 @@ fn race_with_two_recovery_ids_grants_a_later_attempt_at_most_once() {
             .unwrap()
     });
     assert_ne!(releases, [Release::Granted; 2]);
+}
+
+/// Stages `query` at agent 0, and gives agent 1 a request unless that must await the sync. Returns whether it has.
+fn send_unsynced_charge(bank: &mut TestBank, query: Query) -> bool {
+    let [first, second] = &mut bank.agents[..] else {
+        panic!("expected two agents");
+    };
+    let (first, second) = (first.get_journal(), second.get_journal());
+    let ticket = first.stage_check(&[build_row(query)]).unwrap().unwrap()[0];
+    let (request, pending) = first.start_exchange(1).unwrap();
+    if pending.must_await_sync {
+        return false;
+    }
+    let response = second.answer_exchange(0, request).unwrap();
+    second.sync_rows().unwrap();
+    assert!(first.finish_exchange(pending, response).unwrap());
+    assert_eq!(first.decide_release(ticket).unwrap(), Release::Granted);
+    true
+}
+
+#[test]
+fn sibling_confirms_a_charge_before_its_agent_has_synced_it() {
+    let mut bank = TestBank::start(2, 1, 3);
+    assert!(bank.request_contribution(0, build_query(2, 1)));
+    assert!(send_unsynced_charge(&mut bank, build_query(1, 1)));
+    let _sync = bank.agents[0].get_journal().start_sync().unwrap();
+    assert!(send_unsynced_charge(&mut bank, build_query(1, 2)));
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_budget(1, 1), 1);
+}
+
+#[test]
+fn charge_that_only_the_sibling_has_after_a_crash_refunds_no_later_one() {
+    for is_retry in [false, true] {
+        let mut bank = TestBank::start(2, 1, 1);
+        assert!(bank.request_contribution(0, build_query(if is_retry { 1 } else { 2 }, 1)));
+        send_unsynced_charge(&mut bank, build_retry(1, 1, 1));
+        bank.restart_agent(0);
+        let register = bank.registers[0].clone();
+        (bank.agents[0].get_journal()).record_register(ShardId(0), register);
+        // The contribution with this deadline is the one that opens a verdict.
+        let query = build_retry(1, 1, 2);
+        let used_deadline = query.request.deadline;
+        bank.agents[0].charge_query(query).unwrap();
+        bank.settle();
+        for charge in bank.agents[1].list_refundable_charges(1) {
+            if charge.get_last_deadline() < used_deadline {
+                bank.agents[1].refund_charge(1, &charge);
+            }
+        }
+        bank.settle();
+        assert_eq!([0, 1].map(|index| bank.exhaust_budget(index, 1)), [0, 0]);
+    }
 }
