@@ -1,8 +1,8 @@
 //! Decides which of a shard's callbacks to attempt next. No I/O and no clock.
 //!
-//! New callbacks never wait for a backlog or for retries. While the endpoint fails everything, one retry at a time
-//! probes it; its first success releases the whole backlog. A callback that keeps failing while
-//! others succeed backs off alone.
+//! New callbacks never wait for a backlog or for retries, and one that has not started when a newer page arrives
+//! is part of the backlog. While the endpoint fails everything, one retry at a time probes it; its first success
+//! releases the whole backlog. A callback that keeps failing while others succeed backs off alone.
 
 #[cfg(test)]
 mod tests;
@@ -141,8 +141,10 @@ impl<T> Schedule<T> {
         };
         self.cursor.record_page(page.epoch, &page.sequences);
         let lane = Lane::from_poll(poll);
-        if lane == Lane::Backlog {
-            page.callbacks.reverse();
+        match lane {
+            Lane::Backlog => page.callbacks.reverse(),
+            Lane::New if page.callbacks.is_empty() => {}
+            Lane::New => self.defer_new_callbacks(),
         }
         for (id, payload) in page.callbacks {
             if self.held.insert(id, page.epoch).is_none() {

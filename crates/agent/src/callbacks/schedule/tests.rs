@@ -323,7 +323,6 @@ fn failed_callbacks_that_a_restore_has_removed_are_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "TOOL5: a new callback has waited")]
 fn new_callbacks_overtake_those_of_a_stall() {
     let mut simulation = Simulation::new();
     simulation.endpoint_capacity = 0;
@@ -334,6 +333,7 @@ fn new_callbacks_overtake_those_of_a_stall() {
     let latency_ms = simulation.get_max_latency_ms(first_sequence);
     assert!(
         latency_ms < 1000,
-        "TOOL5: a new callback has waited {latency_ms} ms"
+        "a new callback has waited {latency_ms} ms"
     );
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
 }
