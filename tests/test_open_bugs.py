@@ -28,7 +28,6 @@ def test_repeat_gets_its_own_time_for_a_slow_bank(tmp_path: Path) -> None:
             raise KnownBugError(repeat.result())
 
 
-@pytest.mark.xfail(raises=KnownBugError, reason="TOOL7")
 def test_agent_that_starts_during_an_outage_counts_its_refusals(tmp_path: Path) -> None:
     with run_cluster(tmp_path) as cluster:
         cluster.kill_processes("ledger:0:0", "ledger:0:1", "ledger:0:2")
@@ -46,5 +45,4 @@ def test_agent_that_starts_during_an_outage_counts_its_refusals(tmp_path: Path) 
 
         assert wait_until(submit_check) == 503
         metrics = cluster.http.get(agent["admin_url"] + "/metrics").text
-        if not re.search(r'submissions_total\{outcome="unknown"\} 1$', metrics, re.MULTILINE):
-            raise KnownBugError("no metric has counted the 503")
+        assert re.search(r'submissions_total\{outcome="unknown"\} 1$', metrics, re.MULTILINE)

@@ -8,6 +8,7 @@ use metrics::{Counter, Histogram, counter, histogram};
 
 use crate::{
     shard::Shard,
+    shards::Shards,
     submit_error::{PolicyUnavailable, SubmitError},
 };
 
@@ -54,7 +55,15 @@ impl AgentMetrics {
         }
     }
 
-    /// Counts `result` in this agent's metrics, and for the next heartbeat to `shard`.
+    /// Counts a submission that gets 503, at whichever step. A shard that answers can report it to the dashboard.
+    pub fn record_unknown_outcome(&self, shards: &Shards) {
+        self.unknown_submissions.increment(1);
+        if let Some(shard) = shards.values().min_by_key(|shard| !shard.is_responsive()) {
+            shard.unreported_submissions.lock().unknown_count += 1;
+        }
+    }
+
+    /// Counts `result` in this agent's metrics, and for the next heartbeat to `shard`, unless its outcome is unknown.
     pub fn record_submission(
         &self,
         result: &Result<JobRecord, SubmitError>,
@@ -68,9 +77,13 @@ impl AgentMetrics {
         let counts = &mut *shard.unreported_submissions.lock();
         let counter = match result {
             Ok(_) => &self.accepted_submissions,
-            Err(SubmitError::Moved | SubmitError::InvalidField(_) | SubmitError::HoldFunded) => {
-                return;
-            }
+            Err(
+                SubmitError::Moved
+                | SubmitError::InvalidField(_)
+                | SubmitError::HoldFunded
+                | SubmitError::Unknown(_)
+                | SubmitError::Mismatch(_),
+            ) => return,
             Err(SubmitError::Conflict | SubmitError::OutcomeLost(_)) => {
                 &self.conflicting_submissions
             }
@@ -90,10 +103,6 @@ impl AgentMetrics {
                 counts.policy_unavailable_count +=
                     u64::from(*error != PolicyUnavailable::UnknownName);
                 &self.policy_failures
-            }
-            Err(SubmitError::Unknown(_) | SubmitError::Mismatch(_)) => {
-                counts.unknown_count += 1;
-                &self.unknown_submissions
             }
         };
         counter.increment(1);

@@ -112,7 +112,13 @@ pub async fn submit_check(
 ) -> Result<impl IntoResponse, Problem> {
     let arrived_at = Instant::now();
     let request = read_json::<CheckRequest>(body).await?;
-    let key = resolve_key(&agent, get_idempotency_key(&headers)?).await?;
+    let count_outage = |problem: &Problem| {
+        if problem.get_status() == StatusCode::SERVICE_UNAVAILABLE {
+            agent.metrics.record_unknown_outcome(&agent.shards);
+        }
+    };
+    let key = resolve_key(&agent, get_idempotency_key(&headers)?).await;
+    let key = key.inspect_err(count_outage)?;
     let (resolved_at, priority) = (Instant::now(), request.priority.unwrap_or_default());
     let mut result = save_check(&agent, key, request, arrived_at).await;
     let saved_at = Instant::now();
@@ -134,7 +140,8 @@ pub async fn submit_check(
         instants: [arrived_at, resolved_at, saved_at, Instant::now()],
     }
     .log_if_slow(&agent, || Some(agent.route_key(key).ok()?.submission_id));
-    let document = build_key_document(&agent, &result?)?;
+    let document = result.and_then(|record| build_key_document(&agent, &record));
+    let document = document.inspect_err(count_outage)?;
     let location = [(header::LOCATION, format!("/v1/checks/{}", document.job_id))];
     agent.settle_claims(std::slice::from_ref(&document)).await;
     Ok((StatusCode::ACCEPTED, location, Json(document)))
