@@ -331,8 +331,8 @@ impl Ledger {
         known_status: Option<BookStatus>,
     ) -> Result<BookStatus, LedgerError> {
         let request = BankRequest::ExchangeBook {
-            report,
-            known_status,
+            report: report.into(),
+            known_status: known_status.map(Box::new),
         };
         let response = self.send_request(request, get_long_poll_timeout(BOOK_POLL_WAIT_MS));
         expect_variant!(response.await?, BookStatus)

@@ -182,10 +182,6 @@ pub struct LeaderHint {
 
 /// What an agent asks of the leader.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "a request is encoded or handled at once"
-)]
 pub enum BankRequest {
     /// Reads the job of an idempotency key, linearizably. Answered with `Job`, `NotFound` or `Moved`.
     FindSubmission {
@@ -248,9 +244,9 @@ pub enum BankRequest {
     /// Records the newest book that the caller knows of. Answered with `BookStatus`, linearizably.
     ExchangeBook {
         /// What the caller knows.
-        report: BookReport,
+        report: Box<BookReport>,
         /// The answer waits for up to [`BOOK_POLL_WAIT_MS`] while it would be this one.
-        known_status: Option<BookStatus>,
+        known_status: Option<Box<BookStatus>>,
     },
     /// Answered with `DirectoryWithReports`.
     GetDirectoryWithReports,

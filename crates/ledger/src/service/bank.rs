@@ -89,7 +89,12 @@ impl Ledger {
             BankRequest::ExchangeBook {
                 report,
                 known_status,
-            } => BankResponse::BookStatus(self.exchange_book(agent, report, known_status).await?),
+            } => {
+                let exchange =
+                    self.exchange_book(agent, *report, known_status.map(|status| *status));
+                // Unboxed, its size would be that of every request's future.
+                BankResponse::BookStatus(Box::pin(exchange).await?)
+            }
             BankRequest::Redeliver(job_id) => {
                 wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
             }

@@ -41,7 +41,7 @@ async fn vote_from_a_replaced_book_admits_no_job() {
     (client.call_as_bank(
         LENDER,
         BankRequest::ExchangeBook {
-            report,
+            report: report.into(),
             known_status: None,
         },
     ))
@@ -81,7 +81,7 @@ async fn adopted_shard_admits_no_book_until_every_agent_has_reported_its_own() {
                 ..BookReport::default()
             };
             let request = BankRequest::ExchangeBook {
-                report,
+                report: report.into(),
                 known_status: None,
             };
             let agent = NodeId::Agent(AgentId {
@@ -105,8 +105,8 @@ async fn new_record_ends_an_open_exchange() {
     let client = Client::create().await;
     let exchange_book = async |known_status| {
         let request = BankRequest::ExchangeBook {
-            report: BookReport::default(),
-            known_status,
+            report: Box::default(),
+            known_status: Option::map(known_status, Box::new),
         };
         expect_variant!(
             client.call_as_bank(LENDER, request).await,
