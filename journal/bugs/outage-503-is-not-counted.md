@@ -9,6 +9,6 @@ The 503s of a newer issued key, of an outdated record and of the lookup after an
 
 **Fix.** The handler of `POST /v1/checks` counts each 503 that it returns. It reports the count to a shard that answers, so the dashboard shows it during the outage.
 
-**Test.** `test_agent_that_starts_during_an_outage_counts_its_refusals` in `tests/test_open_bugs.py`, which was an expected failure.
+**Test.** `test_agent_that_starts_during_an_outage_counts_its_refusals` in `tests/test_submissions.py`, which was an expected failure.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-"""Each test asserts the promised behaviour, and is expected to fail. See docs/known-issues.md."""
+"""Submissions while a bank is slow or a shard is down."""
 
 import re
 import time
@@ -7,8 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import httpx
-import pytest
-from local_cluster import APPLICATION, KnownBugError, pause_process, run_cluster, wait_until
+from local_cluster import APPLICATION, pause_process, run_cluster, wait_until
 
 
 def test_repeat_gets_its_own_time_for_a_slow_bank(tmp_path: Path) -> None:
@@ -24,8 +23,7 @@ def test_repeat_gets_its_own_time_for_a_slow_bank(tmp_path: Path) -> None:
             time.sleep(5)
             repeat = executor.submit(run_check)
             time.sleep(3)
-        if repeat.result() != ["succeeded"]:
-            raise KnownBugError(repeat.result())
+        assert repeat.result() == ["succeeded"]
 
 
 def test_agent_that_starts_during_an_outage_counts_its_refusals(tmp_path: Path) -> None:
