@@ -39,7 +39,7 @@ Those of the contributor are in [another entry](test-successors-contributions.md
 | `operated_candidate_is_accepted_only_alone_and_while_no_other_group_is_available`, `candidates::own_group_is_a_candidate_only_alone_and_while_no_other_is_available` | `sequencing`: `submitter_gets_its_own_group_only_while_no_other_is_available`, `submitter_cannot_reach_its_own_group_by_refusing_the_others` |
 | `candidates::submitter_with_a_member_in_every_group_gets_no_statement_through_an_unknown_one` | `sequencing`: `submitter_cannot_omit_a_bank_by_refusing_the_groups_that_it_can_use` |
 | The other tests of `candidates`: load, and groups that are unavailable, draining or not started | The leader chooses by real stock: `admission/tests/scheduler`, and `membership` on a cluster |
-| `routing::first_agent_is_preferred_unless_it_is_bypassed_or_late`, `distant_bank_is_not_asked_twice`, `delay_is_shared_until_half_of_the_other_banks_have_answered` | `sequencing`: `silent_agent_is_hedged_then_bypassed_and_then_asked_again`, `delay_that_all_banks_share_adds_no_call` |
+| `routing::first_agent_is_preferred_unless_it_is_bypassed_or_late`, `distant_bank_is_not_asked_twice`, `delay_is_shared_until_half_of_the_other_banks_have_answered` | `sequencing`: `silent_agent_is_hedged_and_then_bypassed_until_its_sibling_is_silent`, `delay_that_all_banks_share_adds_no_call` |
 | `late_agents::bank_is_late_only_if_few_are_and_its_delay_explains_the_wait` | `sequencing`: `timeout_at_a_saturated_agent_is_an_overload`, `agent_that_is_the_bottleneck_causes_refusals_and_neither_failures_nor_incomplete_checks` |
 | `batch_schedule::only_large_jobs_of_a_busy_consortium_wait_and_all_for_the_same_instant` | `admission/tests/scheduler`: `idle_leader_forms_a_batch_at_once_and_the_next_after_the_interval` |
 | `late_agent_gets_a_probe_without_a_request`, `reachability::delay_omits_the_last_round_trip_and_ends_with_any_contact` | [No probes](bugs/unreachable-bank.md#with-batches): `reachability::outage_needs_consecutive_samples_and_ends_with_any_connection` |

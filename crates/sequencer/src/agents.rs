@@ -9,9 +9,9 @@ use bulwark_types::{book::BookRecord, hold_table::AgentEpochs, ids::BankId, time
 
 use crate::{
     timing::{
-        BYPASS_DURATION_MS, DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_SAMPLE_COUNT,
+        DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_LIFETIME_MS, LATENCY_SAMPLE_COUNT,
         MAX_OPEN_CALL_COUNT, MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS,
-        SILENCE_MS,
+        SILENCE_MS, USUAL_LATENCY_FACTOR,
     },
     view::{AgentStatus, BankView},
 };
@@ -91,7 +91,8 @@ pub(crate) struct Agent {
     proven_route: Option<Route>,
     /// Of the last vote on positions without `may_wait`.
     latency_ms: u64,
-    mean_latency_ms: Option<f64>,
+    /// The mean of such latencies, and the time of the last one.
+    mean_latency: Option<(f64, Timestamp)>,
     /// When the call of the last such direct vote was sent.
     answered_call_time: Timestamp,
     /// The highest delay that the heartbeats have shown since the call of the last vote, and when.
@@ -100,7 +101,8 @@ pub(crate) struct Agent {
     unanswered_call_times: Option<(Timestamp, Timestamp)>,
     /// The arrival and the latency of the last positions.
     last_contribution: Option<(Timestamp, u64)>,
-    bypassed_until: Timestamp,
+    /// When a sibling has last voted in its place. Its own next input resets that.
+    bypassed_at: Option<Timestamp>,
 }
 
 impl Agent {
@@ -268,8 +270,22 @@ impl Agent {
             self.peak_delay = (self.status.delay_ms.into(), now);
         }
         self.latency_ms = now.get_ms_since(sent_at);
-        let mean = self.mean_latency_ms.get_or_insert(self.latency_ms as f64);
-        *mean += (self.latency_ms as f64 - *mean) / LATENCY_SAMPLE_COUNT;
+        let sample = self.latency_ms as f64;
+        let mean = self.get_recent_latency_ms(now).unwrap_or(sample);
+        self.mean_latency = Some((mean + (sample - mean) / LATENCY_SAMPLE_COUNT, now));
+    }
+
+    /// Returns the mean latency, unless the agent has not voted for `LATENCY_LIFETIME_MS`.
+    fn get_recent_latency_ms(&self, now: Timestamp) -> Option<f64> {
+        let (latency_ms, time) = self.mean_latency?;
+        (now < time.add_ms(LATENCY_LIFETIME_MS)).then_some(latency_ms)
+    }
+
+    /// Returns how long a sibling has before this agent is asked too. An agent that is itself slow is rarely asked,
+    /// and one without recent votes is expected to take the `median_latency_ms` of all banks.
+    pub fn get_hedge_delay_ms(&self, median_latency_ms: f64, now: Timestamp) -> u64 {
+        let latency_ms = (self.get_recent_latency_ms(now).unwrap_or(0.0)).max(median_latency_ms);
+        MIN_HEDGE_DELAY_MS + (HEDGE_LATENCY_FACTOR * latency_ms) as u64
     }
 
     pub fn record_contribution(&mut self, latency_ms: u64, now: Timestamp) {
@@ -277,7 +293,7 @@ impl Agent {
     }
 
     pub fn set_bypassed(&mut self, is_bypassed: bool, now: Timestamp) {
-        self.bypassed_until = now.add_ms(BYPASS_DURATION_MS * u64::from(is_bypassed));
+        self.bypassed_at = is_bypassed.then_some(now);
     }
 }
 
@@ -311,22 +327,17 @@ impl Default for Bank {
 }
 
 impl Bank {
-    /// Agents are asked in the order of this key, and then of their indexes. So all shards prefer the
-    /// agent that has the newest charges, and a further agent costs no messages while the first one answers.
-    pub fn rank_agent(&self, index: u8, now: Timestamp) -> impl Ord + use<> {
+    /// Agents are asked in the order of this key, and then of their indexes. So an agent stays first until a sibling
+    /// votes in its place, and a further agent costs no messages meanwhile.
+    pub fn rank_agent(&self, index: u8) -> impl Ord + use<> {
         let agent = &self.agents[usize::from(index)];
-        (agent.bypassed_until.max(now), agent.is_late())
+        (agent.bypassed_at, agent.is_late())
     }
 
-    /// Returns how long one agent has before the next one is asked too.
-    pub fn get_hedge_delay_ms(&self) -> u64 {
-        MIN_HEDGE_DELAY_MS
-            + (HEDGE_LATENCY_FACTOR * self.get_mean_latency_ms().unwrap_or(0.0)) as u64
-    }
-
-    /// Returns that of the fastest agent that has voted.
+    /// Returns that of the agent that has voted last.
     fn get_mean_latency_ms(&self) -> Option<f64> {
-        (self.agents.iter().filter_map(|agent| agent.mean_latency_ms)).reduce(f64::min)
+        let latencies = self.agents.iter().filter_map(|agent| agent.mean_latency);
+        Some(latencies.max_by_key(|&(_, time)| time)?.0)
     }
 }
 
@@ -336,7 +347,7 @@ pub(crate) struct Banks {
     /// Whether half of the banks are late, which shows a slow leader or a shared bottleneck.
     pub is_lateness_widespread: bool,
     /// The median of the banks' mean latencies.
-    median_latency_ms: f64,
+    pub median_latency_ms: f64,
 }
 
 impl Banks {
@@ -376,7 +387,7 @@ impl Banks {
     /// Returns the delay below which a bank is as slow as all others, so that the cause is the leader or its link.
     /// It is 0 while the banks are prompt.
     pub fn get_usual_silence_ms(&self) -> u64 {
-        let usual_ms = (HEDGE_LATENCY_FACTOR * self.median_latency_ms) as u64;
+        let usual_ms = (USUAL_LATENCY_FACTOR * self.median_latency_ms) as u64;
         if usual_ms > SILENCE_MS { usual_ms } else { 0 }
     }
 }

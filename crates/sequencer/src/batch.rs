@@ -409,6 +409,7 @@ impl Batch {
             open_rows: self.open_rows,
             saved_rows: self.saved_rows,
             max_hedge_delay_ms: self.max_hedge_delay_ms,
+            median_latency_ms: context.banks.median_latency_ms,
             is_delay_shared: is_congested || 2 * answered_count + 1 < self.asked_bank_count,
             now,
         };

@@ -34,6 +34,8 @@ pub(crate) struct CallConditions {
     pub saved_rows: RowSet,
     /// Half of the shortest collection time.
     pub max_hedge_delay_ms: u64,
+    /// Of the median bank's votes.
+    pub median_latency_ms: f64,
     /// Whether most banks are slow or have not answered. The cause is then the leader or an overload, to which further calls would add.
     pub is_delay_shared: bool,
     pub now: Timestamp,
@@ -138,7 +140,7 @@ impl Source {
         exchanges.sort_by_key(|&Exchange { agent_index, .. }| {
             (
                 Some(agent_index) != first_index,
-                bank.rank_agent(agent_index, now),
+                bank.rank_agent(agent_index),
             )
         });
         Self {
@@ -163,15 +165,16 @@ impl Source {
             }
             time <= now
         };
-        let hedge_delay_ms = match conditions.is_delay_shared {
-            true => conditions.max_hedge_delay_ms,
-            false => conditions.max_hedge_delay_ms.min(bank.get_hedge_delay_ms()),
-        };
         let mut rows = self.uncounted_rows & conditions.open_rows;
-        for exchange in &mut self.exchanges {
+        for position in 0..self.exchanges.len() {
             if rows.is_empty() {
                 break;
             }
+            let hedge_delay_ms = (self.exchanges.get(position + 1)).map(|next| {
+                bank.agents[usize::from(next.agent_index)]
+                    .get_hedge_delay_ms(conditions.median_latency_ms, now)
+            });
+            let exchange = &mut self.exchanges[position];
             let agent = &mut bank.agents[usize::from(exchange.agent_index)];
             let asked_at = *exchange.asked_at.get_or_insert(now);
             let failed_rows = rows & list_failed_rows(&exchange.failures);
@@ -230,9 +233,19 @@ impl Source {
                     });
                 }
             }
-            exchange.is_hedged = exchange.is_hedged
-                || agent.is_unreachable(now)
-                || is_due(asked_at.add_ms(hedge_delay_ms));
+            let Some(hedge_delay_ms) = hedge_delay_ms else {
+                break;
+            };
+            let hedge_time = match conditions.is_delay_shared {
+                true => last_hedge_time,
+                // A sibling is asked before a follower, however slow it has been.
+                false => asked_at
+                    .add_ms(hedge_delay_ms)
+                    .min(relay_time.unwrap_or(last_hedge_time))
+                    .min(last_hedge_time),
+            };
+            exchange.is_hedged =
+                exchange.is_hedged || agent.is_unreachable(now) || is_due(hedge_time);
             if !exchange.is_hedged {
                 rows = failed_rows;
             }

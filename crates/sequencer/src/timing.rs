@@ -18,13 +18,15 @@ pub(crate) const LATE_RESPONSE_MS: u64 = 10_000;
 /// How often a waiting batch looks at the agents' delays.
 pub(crate) const RECHECK_INTERVAL_MS: u64 = 50;
 
-/// A bank's next agent is also asked after this time plus [`HEDGE_LATENCY_FACTOR`] times its mean latency.
-pub(crate) const MIN_HEDGE_DELAY_MS: u64 = 50;
-pub(crate) const HEDGE_LATENCY_FACTOR: f64 = 3.0;
+/// A bank's next agent is also asked after this time plus [`HEDGE_LATENCY_FACTOR`] times its own expected latency.
+pub(crate) const MIN_HEDGE_DELAY_MS: u64 = 20;
+pub(crate) const HEDGE_LATENCY_FACTOR: f64 = 2.0;
+/// A delay below this multiple of the median bank's latency is no fault of its bank.
+pub(crate) const USUAL_LATENCY_FACTOR: f64 = 3.0;
 /// The mean latency is over about this many votes.
 pub(crate) const LATENCY_SAMPLE_COUNT: f64 = 8.0;
-/// How long a bypassed agent is asked last. By then its heartbeats show whether it is still late.
-pub(crate) const BYPASS_DURATION_MS: u64 = 3000;
+/// How long that mean counts without a further vote.
+pub(crate) const LATENCY_LIFETIME_MS: u64 = 3000;
 
 /// Once the others have voted, a late bank gets as long again as they took, within these bounds.
 /// So a bank that has just recovered, or that only the leader cannot hear, still contributes.

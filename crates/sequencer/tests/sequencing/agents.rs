@@ -17,28 +17,66 @@ fn measure_complete_check_ms(world: &mut World) -> u64 {
 }
 
 #[test]
-fn silent_agent_is_hedged_then_bypassed_and_then_asked_again() {
+fn silent_agent_is_hedged_and_then_bypassed_until_its_sibling_is_silent() {
     let mut world = World::new(2, 1);
     measure_complete_check_ms(&mut world);
     world.script = Box::new(|exchange| {
-        if exchange.agent == LENDER.into() && exchange.time_ms < 3000 {
+        let index = u8::from(exchange.time_ms >= 10_000);
+        if exchange.agent
+            == (AgentId {
+                bank: LENDER,
+                index,
+            })
+        {
             exchange.latency_ms = None;
         }
     });
-    assert_eq!(
-        measure_complete_check_ms(&mut world),
-        50 + 3 * LATENCY_MS + LATENCY_MS
-    );
-    assert_eq!(measure_complete_check_ms(&mut world), LATENCY_MS);
-    world.run_until(3200);
-    measure_complete_check_ms(&mut world);
+    for time_ms in [100, 10_000] {
+        world.run_until(time_ms);
+        assert_eq!(
+            measure_complete_check_ms(&mut world),
+            20 + 2 * LATENCY_MS + LATENCY_MS
+        );
+        world.run_until(time_ms + 5000);
+        assert_eq!(measure_complete_check_ms(&mut world), LATENCY_MS);
+    }
     let exchanges = world
         .exchanges
         .iter()
-        .filter(|exchange| exchange.agent.bank == LENDER);
+        .filter(|exchange| exchange.agent.bank == LENDER && exchange.route == Route::Direct);
     assert_eq!(
         Vec::from_iter(exchanges.map(|exchange| exchange.agent.index)),
-        [0, 0, 1, 1, 0]
+        [0, 0, 1, 1, 1, 0, 0]
+    );
+}
+
+/// Returns the duration of the last of 200 checks, and the calls to [`LENDER`], whose agents have `latencies_ms`.
+fn run_slow_agents(latencies_ms: [u64; 2]) -> (u64, usize) {
+    let mut world = World::new(2, 4);
+    world.script = Box::new(move |exchange| {
+        if exchange.agent.bank == LENDER {
+            exchange.latency_ms = Some(latencies_ms[usize::from(exchange.agent.index)]);
+        }
+    });
+    let durations_ms = Vec::from_iter((0..200).map(|_| measure_complete_check_ms(&mut world)));
+    (
+        durations_ms[199],
+        world.count_calls(|exchange| exchange.asks_positions(LENDER)),
+    )
+}
+
+#[test]
+fn sibling_hides_an_agent_that_has_always_been_slow() {
+    assert_eq!(run_slow_agents([100, LATENCY_MS]), (LATENCY_MS, 201));
+}
+
+#[test]
+fn equally_slow_sibling_is_rarely_asked() {
+    // It gets two calls in each 3 s.
+    let (duration_ms, call_count) = run_slow_agents([100, 100]);
+    assert!(
+        duration_ms == 100 && call_count <= 215,
+        "{duration_ms} ms, {call_count} calls"
     );
 }
 
