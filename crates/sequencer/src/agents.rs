@@ -385,9 +385,10 @@ impl Banks {
     }
 
     /// Returns the delay below which a bank is as slow as all others, so that the cause is the leader or its link.
-    /// It is 0 while the banks are prompt.
-    pub fn get_usual_silence_ms(&self) -> u64 {
-        let usual_ms = (USUAL_LATENCY_FACTOR * self.median_latency_ms) as u64;
+    /// It is 0 while the banks are prompt. `shared_silence_ms` is for how long most of them have left a batch unanswered.
+    pub fn get_usual_silence_ms(&self, shared_silence_ms: u64) -> u64 {
+        let usual_ms =
+            (USUAL_LATENCY_FACTOR * self.median_latency_ms.max(shared_silence_ms as f64)) as u64;
         if usual_ms > SILENCE_MS { usual_ms } else { 0 }
     }
 }

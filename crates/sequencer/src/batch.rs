@@ -69,6 +69,8 @@ pub(crate) struct Batch {
     /// Those that an open row lacks.
     sources: BTreeMap<(BankId, InputKind), Source>,
     asked_bank_count: usize,
+    /// For how long most of them have been silent.
+    shared_silence_ms: u64,
     /// When each source was complete, in ms after `formed_at`. Empty unless `batch_timeline` is logged.
     vote_times_ms: Vec<u64>,
     max_hedge_delay_ms: u64,
@@ -179,6 +181,7 @@ impl Batch {
             formed_at: now,
             sources,
             asked_bank_count: 0,
+            shared_silence_ms: 0,
             vote_times_ms: Vec::new(),
             max_hedge_delay_ms: rows
                 .iter()
@@ -192,16 +195,14 @@ impl Batch {
             frames: BTreeMap::new(),
             entries: rows.into_iter().map(build_entry).collect(),
         };
-        batch.asked_bank_count = batch.count_open_banks();
+        batch.asked_bank_count = batch.count_silent_banks();
         batch
     }
 
-    fn count_open_banks(&self) -> usize {
-        (self
-            .sources
-            .keys()
-            .filter(|(_, kind)| *kind == InputKind::Positions))
-        .count()
+    fn count_silent_banks(&self) -> usize {
+        (self.sources.values())
+            .filter(|source| source.kind == InputKind::Positions && !source.has_result)
+            .count()
     }
 
     pub fn get_application(&self, row_index: usize) -> ApplicationFacts {
@@ -367,7 +368,11 @@ impl Batch {
     pub fn poll_changes(&mut self, context: &mut Context, now: Timestamp) -> Changes {
         let mut changes = Changes::default();
         let mut next_time = now.add_ms(RECHECK_INTERVAL_MS);
-        let is_congested = now.get_ms_since(self.formed_at) < context.banks.get_usual_silence_ms();
+        let is_congested = now.get_ms_since(self.formed_at) < context.banks.get_usual_silence_ms(0);
+        let is_mostly_silent = 2 * self.count_silent_banks() > self.asked_bank_count + 1;
+        if is_mostly_silent {
+            self.shared_silence_ms = now.get_ms_since(self.formed_at);
+        }
         for index in self.list_decidable_rows(context, now).iter() {
             match self.decide_row(index, context, now) {
                 Progress::Ended(outcome) => {
@@ -404,13 +409,12 @@ impl Batch {
         }
 
         (self.sources).retain(|_, source| !(source.uncounted_rows & self.open_rows).is_empty());
-        let answered_count = self.asked_bank_count - self.count_open_banks();
         let conditions = CallConditions {
             open_rows: self.open_rows,
             saved_rows: self.saved_rows,
             max_hedge_delay_ms: self.max_hedge_delay_ms,
             median_latency_ms: context.banks.median_latency_ms,
-            is_delay_shared: is_congested || 2 * answered_count + 1 < self.asked_bank_count,
+            is_delay_shared: is_congested || is_mostly_silent,
             now,
         };
         for source in self.sources.values_mut() {
@@ -444,7 +448,7 @@ impl Batch {
     fn decide_row(&mut self, index: usize, context: &mut Context, now: Timestamp) -> Progress {
         let (is_overloaded, is_widespread) =
             (context.is_overloaded, context.banks.is_lateness_widespread);
-        let usual_silence_ms = context.banks.get_usual_silence_ms();
+        let usual_silence_ms = context.banks.get_usual_silence_ms(self.shared_silence_ms);
         let is_overload_cause = |agent: &Agent| {
             (is_overloaded && (is_widespread || !agent.has_fault(now)))
                 || agent.get_known_delay_ms(now) < usual_silence_ms

@@ -114,6 +114,8 @@ pub(crate) struct Source {
     pub kind: InputKind,
     /// The rows that ask the bank, and count none of its votes.
     pub uncounted_rows: RowSet,
+    /// Whether any call has ended, even by a failure.
+    pub has_result: bool,
     /// In the order in which the agents are asked.
     exchanges: Vec<Exchange>,
 }
@@ -147,6 +149,7 @@ impl Source {
             bank: bank_id,
             kind,
             uncounted_rows: rows,
+            has_result: false,
             exchanges,
         }
     }
@@ -255,6 +258,7 @@ impl Source {
 
     /// Returns the position of the exchange of `call`, whose rows may then be asked for again.
     fn end_call(&mut self, call: &Call) -> usize {
+        self.has_result = true;
         let position = (self.exchanges.iter())
             .position(|exchange| exchange.agent_index == call.agent.index)
             .expect("an exchange has started the call");

@@ -149,6 +149,20 @@ fn delay_that_all_banks_share_blames_none_of_them() {
 }
 
 #[test]
+fn sudden_delay_of_most_banks_blames_none_of_them() {
+    for (min_latency_ms, step_ms) in [(2500, 0), (1500, 40), (1000, 100)] {
+        let mut world = World::new(1, 1);
+        world.get_status = Box::new(|_, time_ms| build_status(time_ms));
+        world.run_check().1.unwrap();
+        world.script = Box::new(move |exchange| {
+            exchange.latency_ms = Some(min_latency_ms + step_ms * u64::from(exchange.agent.bank.0));
+        });
+        let (_, result) = world.run_check();
+        assert!(matches!(result, Err(RowError::Overloaded(_))), "{result:?}");
+    }
+}
+
+#[test]
 fn disconnected_bank_gets_two_thirds_of_the_timeout() {
     let mut world = World::new(1, 1);
     world.pause_banks(&[LENDER], 0);
