@@ -103,22 +103,24 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
     }
 
     // The paused agent answers the bypassed request later, and the job still costs one unit.
+    let mut agents = agents;
     let bypassed_job_id = loop {
         let key = rand::random::<u64>().to_string();
         let request = build_request(&format!("b-{key}"));
         cluster.pause_process(agents[0]).unwrap();
         let document = desk.run_check(&key, &request).await;
         cluster.signal_process(agents[0], Signal::CONT).unwrap();
-        // After this time the submitter no longer avoids the agent, nor does its sibling.
+        // After this time its sibling no longer avoids the agent.
         tokio::time::sleep(Duration::from_secs(4)).await;
         assert_eq!(
             exhaust_budget_of_one_bank(&desk, &key, &format!("b-{key}")).await,
             build_result(QUERY_COUNT - 1)
         );
-        // It was not asked at all if it was already being avoided.
+        // It was not asked at all if the leader prefers its sibling.
         if read_audit_log(&cluster, agents[0]).contains(&document.job_id.to_string()) {
             break document.job_id;
         }
+        agents.reverse();
     };
     let mut bypass_count = 0.0;
     for replica in (0..5).map(|index| parse_node(&format!("ledger:0:{index}"))) {
@@ -134,15 +136,15 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
 async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_options()).await;
-    let ([desk, _], agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
+    let ([desk, _], mut agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
     let count_contributions = |agent| {
         read_audit_log(&cluster, agent)
             .matches(r#""contributed""#)
             .count()
     };
     let (mut key, mut request) = (String::new(), Value::Null);
-    // A slow first agent is bypassed.
-    wait_until("only the first agent contributes", async || {
+    // The leader can prefer either agent, and asks both if that one is slow.
+    wait_until("only `agents[0]` contributes", async || {
         key = format!("b-{}", rand::random::<u32>());
         request = build_request(&key);
         (request["contributors"], request["timeout_ms"]) = (json!(["bank-02"]), json!(60_000));
@@ -156,7 +158,11 @@ async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
             agents.map(count_contributions) != earlier_counts
         })
         .await;
-        count_contributions(agents[1]) == earlier_counts[1]
+        let has_only_first = count_contributions(agents[1]) == earlier_counts[1];
+        if !has_only_first {
+            agents.reverse();
+        }
+        has_only_first
     })
     .await;
     cluster.stop_process(agents[0]).await;
