@@ -1,0 +1,20 @@
+# A slow agent caused refusals, and verdicts that lacked a running bank
+
+LOAD3, KD1, KD2, KW14 and KD16, from runs on separate machines, and reproduced by an independent model tester.
+
+**Symptom.** With one agent stopped for 2.2 s of every 2.5 s, half of the checks got 429, and 2.5% were incomplete. Two overloads of 400 workers had 281 verdicts without a running bank.
+
+**Causes.**
+
+- An agent whose timer had fired late called itself saturated for 4 s. The leader took its next pause for a queue, so the waiting rows filled the windows.
+- A bank was left out at two thirds of the timeout if its delay was two thirds of the *remaining* time. So a row that had waited 1.4 s in the leader's queue lost a bank that was 700 ms late.
+- The wait for a journal thread that is short of CPU time counted as a slow disk.
+
+The last two were found by reading. Which of them caused the 281 is not known.
+
+**Fix.** [One rule](../slow-banks.md): a bank is left out only for a delay of the whole collection time that no load can cause.
+
+**Tests.** `slow_banks.rs`, of which `agent_that_runs_for_an_eighth_of_the_time_completes_every_check`, `time_in_the_leaders_queue_does_not_shorten_the_time_of_a_late_bank`,
+`saturated_agent_whose_heartbeats_wait_in_its_queue_is_never_missing` and `saturated_agent_that_is_paused_fails_no_check` fail without the fix.
+
+**Cost.** In the first 2.5 s of a pause, checks wait for up to 2.33 s instead of 2 s, and longer if they have been queued. A dead agent costs what it did.
