@@ -15,6 +15,7 @@ The last two were found by reading. Which of them caused the 281 is not known.
 **Fix.** [One rule](../slow-banks.md): a bank is left out only for a delay of the whole collection time that no load can cause.
 
 **Tests.** `slow_banks.rs`, of which `agent_that_runs_for_an_eighth_of_the_time_completes_every_check`, `time_in_the_leaders_queue_does_not_shorten_the_time_of_a_late_bank`,
-`saturated_agent_whose_heartbeats_wait_in_its_queue_is_never_missing` and `saturated_agent_that_is_paused_fails_no_check` fail without the fix.
+`saturated_agent_whose_heartbeats_wait_in_its_queue_is_never_missing` and `short_timeout_does_not_omit_a_bank_with_prompt_heartbeats` fail without the fix.
+For KD16, the sequencer now sees a saturated agent's delay (`saturated_agent_is_late_only_once_it_is_down_and_its_status_has_its_delay`), and acts on it (`saturated_agent_that_is_paused_fails_no_check`).
 
 **Cost.** In the first 2.5 s of a pause, checks wait for up to 2.33 s instead of 2 s, and longer if they have been queued. A dead agent costs what it did.
