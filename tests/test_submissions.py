@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import httpx
+import pytest
 from local_cluster import APPLICATION, KnownBugError, pause_process, run_cluster, wait_until
 
 
