@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::{sync::Arc, time::Duration};
+
 use bulwark_ledger::{command::Command, state::Parameters};
 use bulwark_messages::ledger_api::GroupRequest;
 use bulwark_mpc::circuit::OpeningKind;
@@ -10,7 +12,7 @@ use bulwark_worker::{
     Message,
     message::{BatchMessage, LeaseId},
 };
-use support::{World, ledger::LEADER, to_duration};
+use support::{World, get_member, ledger::LEADER, to_duration};
 
 #[test]
 fn a_lease_that_arrives_after_a_later_one_still_has_its_blocks() {
@@ -161,4 +163,29 @@ fn a_long_lease_lapses_while_its_third_reader_is_down() {
     world.run_for(to_duration(1900));
     let sessions = (0..3).map(|offset| world.get_status(world.get_follower(offset)).session_count);
     assert_eq!(sessions.max(), Some(1));
+}
+
+#[test]
+fn restart_of_the_third_member_with_a_policy_costs_a_job_one_lease() {
+    let mut world = World::start_with_pool(1, 2, 64);
+    world.job_timeout_ms = 20_000;
+    for offset in [1, 2] {
+        world.call_worker(world.get_follower(offset), |worker, _| {
+            worker.set_policies(Arc::default())
+        });
+    }
+    // A guest takes the seat, so a second epoch lacks the member too.
+    let member = world.get_follower(3);
+    world.kill_worker(member);
+    world.run_for(to_duration(500));
+    // A batch takes longer than six releases.
+    for peer in (0..5).map(get_member) {
+        (world.congested_links).insert((member, peer), (to_duration(30), Duration::ZERO));
+    }
+    world.boot_worker(member);
+    world.run_for(to_duration(50));
+    let batch = world.build_batch(4);
+    world.submit_batch(batch);
+    world.check_verdicts();
+    assert_eq!(world.ledger.count_leases(), 2 * 4);
 }

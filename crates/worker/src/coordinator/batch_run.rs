@@ -47,6 +47,8 @@ pub(super) struct BatchRun {
     /// The rows that were still live at a report which followed their signature.
     overdue_rows: RowSet,
     releases: RowReleases,
+    /// Whether a row was released because a member lacks its blocks.
+    has_lost_triples: bool,
 }
 
 impl BatchRun {
@@ -85,6 +87,7 @@ impl BatchRun {
             signatures: RowSignatures::default(),
             overdue_rows: RowSet::default(),
             releases: RowReleases::default(),
+            has_lost_triples: false,
             lease,
         }
     }
@@ -102,7 +105,7 @@ impl BatchRun {
     }
 
     pub(super) fn has_lost_triples(&self) -> bool {
-        self.releases.has_lost_triples()
+        self.has_lost_triples
     }
 
     /// Adds the unsigned rows to the load of their active members.
@@ -218,6 +221,8 @@ impl BatchRun {
                         }
                     }
                     Err(reason) => {
+                        self.has_lost_triples |=
+                            reason == ReleaseReason::TriplesLost && schedule.lacks_only_blocks();
                         self.release_rows(context, planner.liveness, unsigned_rows, reason);
                         *rows = *rows - unsigned_rows;
                     }

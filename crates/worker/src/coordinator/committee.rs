@@ -80,8 +80,19 @@ impl Committee {
         self.main.as_ref().map(|epoch| epoch.members)
     }
 
+    /// Returns the members that have a seat in the epoch `id`, if that is running.
+    pub(super) fn get_epoch_members(&self, id: EpochId) -> Option<MemberSet> {
+        (self.main.iter().chain(&self.trial))
+            .find_map(|epoch| (epoch.plan.epoch == id).then_some(epoch.members))
+    }
+
     pub(super) fn is_running(&self, id: EpochId) -> bool {
-        (self.main.iter().chain(&self.trial)).any(|epoch| epoch.plan.epoch == id)
+        self.get_epoch_members(id).is_some()
+    }
+
+    /// Returns whether one running epoch has all of `members`.
+    pub(super) fn has_seats_for(&self, members: MemberSet) -> bool {
+        (self.main.iter().chain(&self.trial)).any(|epoch| (members - epoch.members).is_empty())
     }
 
     /// Returns for each slot the first epoch that has not ended.
@@ -434,7 +445,9 @@ impl Committee {
             (&mut self.trial, context.config.refill_batch_count),
             (&mut self.main, context.config.max_batch_count),
         ] {
-            if let Some(epoch) = epoch {
+            if let Some(epoch) = epoch
+                && !assessment.suspended_epochs.contains(&epoch.plan.epoch)
+            {
                 let new_count = count.min(window.saturating_sub(epoch.count_running_batches()));
                 epoch.start_batches(context, new_count);
                 count -= new_count;

@@ -76,6 +76,12 @@ impl PlanSchedule {
         !self.is_blocked
     }
 
+    /// Returns whether a member lacks the blocks, and none an input.
+    pub(super) fn lacks_only_blocks(&self) -> bool {
+        !self.select_abstainers(Abstention::NoBlocks).is_empty()
+            && self.select_abstainers(Abstention::MissingInput).is_empty()
+    }
+
     pub(super) fn record_abstention(&mut self, member: u8, reason: Abstention) {
         self.abstentions.insert(member, reason);
     }

@@ -79,10 +79,6 @@ impl RowReleases {
         });
     }
 
-    pub(super) fn has_lost_triples(&self) -> bool {
-        (self.releases.iter()).any(|release| release.reason == ReleaseReason::TriplesLost)
-    }
-
     pub(super) fn has_unreported_release(&self) -> bool {
         (self.releases.iter()).any(|release| release.stage == Stage::Unreported)
     }

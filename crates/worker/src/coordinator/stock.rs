@@ -43,6 +43,8 @@ pub(super) struct Assessment {
     pub(super) ranges: Vec<BlockRange>,
     /// The blocks that the pool lacks.
     pub(super) missing_block_count: u64,
+    /// The epochs that are not offered, since a lease has needed a member that they lack.
+    pub(super) suspended_epochs: Vec<EpochId>,
     /// Whether one more dropout would leave most of a pool, or all the stock that there is.
     pub(super) is_redundant: bool,
 }
@@ -90,7 +92,8 @@ impl Stock {
         );
     }
 
-    /// Offers `epoch` after stock with more holders, so that a job's next lease does not fail in the same way.
+    /// Takes a lease that has failed because a live member lacks the blocks of `epoch`. The job's next
+    /// lease must not fail in the same way.
     pub(super) fn record_lost_lease(&mut self, epoch: EpochId) {
         (self.epochs.entry(epoch)).and_modify(|epoch| epoch.has_lost_lease = true);
     }
@@ -161,13 +164,28 @@ impl Stock {
         };
         let mut remainders = self.list_remainders(context, liveness, members);
         let safe_count = SAFE_HOLDER_COUNT.min(members.len());
+        let is_current = |remainder: &Remainder| committee.is_running(remainder.range.epoch);
+        let lacks_member = |remainder: &Remainder| {
+            let seated_members = committee.get_epoch_members(remainder.range.epoch);
+            !(members - seated_members.unwrap_or(remainder.holders)).is_empty()
+        };
+        let mut needs_all_members = false;
+        for remainder in &remainders {
+            (self.epochs.entry(remainder.range.epoch)).and_modify(|epoch| {
+                epoch.has_lost_lease &= lacks_member(remainder);
+                needs_all_members |= epoch.has_lost_lease;
+            });
+        }
+        // While an epoch makes stock that all members hold, leases wait for that.
+        let is_suspending = needs_all_members && committee.has_seats_for(members);
+        let suspended_remainders = Vec::from_iter(
+            remainders.extract_if(.., |remainder| is_suspending && lacks_member(remainder)),
+        );
         remainders.sort_by_key(|remainder| {
-            let is_demoted =
-                self.epochs[&remainder.range.epoch].has_lost_lease && remainder.holders != members;
+            let is_demoted = self.epochs[&remainder.range.epoch].has_lost_lease;
             (Reverse(remainder.holders.len().min(safe_count)), is_demoted)
         });
 
-        let is_current = |remainder: &Remainder| committee.is_running(remainder.range.epoch);
         let sum_blocks = |predicate: &dyn Fn(&Remainder) -> bool| -> u64 {
             remainders
                 .iter()
@@ -197,8 +215,15 @@ impl Stock {
         let mut assessment = Assessment {
             ranges: Vec::new(),
             missing_block_count,
+            suspended_epochs: Vec::from_iter(
+                (suspended_remainders.iter()).map(|remainder| remainder.range.epoch),
+            ),
             is_redundant: redundant_total >= sum_blocks(&|_| true).min(pool_size * 3 / 4),
         };
+        if safe_total >= pool_size && !suspended_remainders.iter().any(is_current) {
+            (suspended_remainders.iter())
+                .for_each(|remainder| self.withdraw_epoch(context, remainder));
+        }
         let (mut kept_total, mut kept_remainders) = (0, Vec::new());
         for remainder in &remainders {
             let is_replaced = remainder.holders.len() < safe_count && safe_total >= pool_size;
