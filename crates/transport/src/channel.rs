@@ -13,8 +13,10 @@ pub enum Channel {
     Ledger,
     /// Between the replicas of one shard: the calls that a follower relays between the leader and a client.
     Inputs,
-    /// Latency-sensitive messages between the workers of one shard.
+    /// Small messages between the workers of one shard, such as heartbeats.
     Worker,
+    /// The shares and inputs of leases, between the members of one group.
+    WorkerRounds,
     /// Large messages between the workers of one shard.
     WorkerBulk,
     /// Between banks.
@@ -25,11 +27,12 @@ pub enum Channel {
 
 impl Channel {
     /// Every channel.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Raft,
         Self::Ledger,
         Self::Inputs,
         Self::Worker,
+        Self::WorkerRounds,
         Self::WorkerBulk,
         Self::Agent,
         Self::Batch,
@@ -42,6 +45,7 @@ impl Channel {
             Self::Ledger => "ledger",
             Self::Inputs => "inputs",
             Self::Worker => "worker",
+            Self::WorkerRounds => "worker_rounds",
             Self::WorkerBulk => "worker_bulk",
             Self::Agent => "agent",
             Self::Batch => "batch",
@@ -52,7 +56,7 @@ impl Channel {
     pub fn get_max_request_length(self) -> usize {
         match self {
             Self::Raft | Self::WorkerBulk => 8 * MIB,
-            Self::Worker | Self::Inputs | Self::Batch => 4 * MIB,
+            Self::Worker | Self::WorkerRounds | Self::Inputs | Self::Batch => 4 * MIB,
             Self::Ledger | Self::Agent => MIB,
         }
     }
@@ -86,6 +90,9 @@ impl Channel {
             | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {
                 get_shard(client) == get_shard(server)
             }
+            (Self::WorkerRounds, Worker(client), Worker(server)) => {
+                client.group == server.group && !client.is_spare()
+            }
             _ => false,
         };
         is_role_allowed
@@ -96,7 +103,7 @@ impl Channel {
     /// Returns whether both peers send messages on the connection that the lower node ID opened, so that
     /// TCP acknowledgements travel with data. See `journal/transport-connections.md`.
     pub(crate) fn is_shared(self) -> bool {
-        self == Self::Worker
+        matches!(self, Self::Worker | Self::WorkerRounds)
     }
 
     /// Returns whether the thread that queues a frame also writes it. That saves wake-ups, but frames

@@ -304,6 +304,7 @@ async fn prepare_links(shared: Weak<Shared>, mut topology: watch::Receiver<Arc<T
                 network.0.server.dialer.prefetch_name(&endpoint.address);
                 let is_kept_open = match channel {
                     Channel::Batch => network.0.is_batch_channel_open.load(Ordering::SeqCst),
+                    Channel::WorkerRounds => node < peer,
                     _ => !matches!(peer, NodeId::Worker(_)),
                 };
                 if is_kept_open {

@@ -28,6 +28,7 @@ async fn each_role_is_refused_on_every_other_roles_channel() {
             "bank:bank-01",
             "ledger:0:1",
             "ledger:1:1",
+            "worker:0:1",
             "worker:1:1",
             "worker:2:1",
         ]
@@ -59,9 +60,13 @@ async fn each_role_is_refused_on_every_other_roles_channel() {
         "ledger:0:1 ledger ledger:0:0",
         "ledger:0:1 inputs ledger:0:0",
         "ledger:1:1 ledger ledger:0:0",
+        "worker:0:1 ledger ledger:0:0",
         "worker:1:1 ledger ledger:0:0",
         "bank:bank-01 batch worker:0:0",
         "ledger:0:1 batch worker:0:0",
+        "worker:0:1 worker worker:0:0",
+        "worker:0:1 worker_rounds worker:0:0",
+        "worker:0:1 worker_bulk worker:0:0",
         "worker:1:1 worker worker:0:0",
         "worker:1:1 worker_bulk worker:0:0",
     ];

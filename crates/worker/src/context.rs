@@ -54,7 +54,7 @@ impl Context {
     pub(crate) fn has_message_for(&self, member: u8) -> bool {
         let worker = WorkerId { member, ..self.id };
         self.outputs.iter().any(|output| {
-            matches!(output, Output::Send(recipient, message) if *recipient == worker && !message.is_bulk())
+            matches!(output, Output::Send(recipient, message) if *recipient == worker && !message.is_bulk() && !message.is_evaluation())
         })
     }
 

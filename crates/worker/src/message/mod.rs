@@ -54,6 +54,14 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Generation(_))
     }
+
+    /// Returns whether the message has shares or inputs of a lease, which can take a megabyte.
+    pub fn is_evaluation(&self) -> bool {
+        matches!(
+            self,
+            Self::Batch(_, BatchMessage::Rounds(_) | BatchMessage::Inputs { .. })
+        )
+    }
 }
 
 /// The coordinator of one term, as the ledger recorded it.

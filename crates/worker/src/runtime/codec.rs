@@ -14,6 +14,9 @@ pub(super) fn encode_message(message: &Message) -> (Channel, [Bytes; 2]) {
             let header = wire::encode(&(&message.plan, message.batch_count));
             (Channel::WorkerBulk, [header, message.payload.clone()])
         }
+        _ if message.is_evaluation() => {
+            (Channel::WorkerRounds, [Bytes::new(), wire::encode(message)])
+        }
         _ => (Channel::Worker, [Bytes::new(), wire::encode(message)]),
     }
 }
