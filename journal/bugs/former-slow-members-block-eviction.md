@@ -14,4 +14,7 @@ so none could replace it. Finding a member slow now ends the guests' penalties.
 
 **Limit.** Unseated members see no batches, so a third member whose heartbeats are prompt still waits for their trials.
 
-**Open.** The tester's script still fails in 5 of 10 runs on four cores each: no check expires, but up to a quarter get 429. The [later condition](marked-coordinator-restarts-epochs.md) is not the cause: 2 of 4 runs failed without it, and 3 of 6 with it.
+**Second fix.** The tester's script still failed in half of its runs, with up to a quarter of the checks refused. Only three members hold the stock, so every lease waited for the slow one,
+and it was found after 1.5 s: three reports are needed, and followers time each other only every 250 ms. Heartbeats now go every 50 ms on all links while only three members are not slow.
+With the script's trigger, four of five clusters had refusals before, and none of five after. The slowest check still takes 1.1 to 1.5 s.
+`third_slow_member_is_found_as_soon_as_a_slow_coordinator_would_be` failed without it. It costs such a group 190 small messages a second.

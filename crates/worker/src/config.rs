@@ -8,7 +8,8 @@ use bulwark_types::topology::MAX_GUEST_SEAT_COUNT;
 /// The tunable parameters of a worker. The members of a group need not agree on them.
 #[derive(Debug, Clone)]
 pub struct WorkerConfig {
-    /// The interval of heartbeats to and from the coordinator, and while a group has none. Candidates claim a term this far apart.
+    /// The interval of heartbeats to and from the coordinator, and while a group has none or only three
+    /// members that are not slow. Candidates claim a term this far apart.
     pub heartbeat_interval: Duration,
     /// The interval of heartbeats between two members of which neither coordinates, and of repeated requests.
     pub slow_heartbeat_interval: Duration,

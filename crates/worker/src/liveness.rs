@@ -351,9 +351,13 @@ impl Liveness {
         let own_member = context.id.member;
         let state = self.get_heartbeat(own_member).state;
         let has_changed = std::mem::replace(&mut self.sent_state, state) != state;
+        // Every lease then needs the same three members, so one that turns slow must be found at once.
+        let lacks_standby = !state.slow_members.is_empty()
+            && (self.live_members - state.slow_members).len() <= GROUP_QUORUM;
         for member in (MemberSet::ALL - MemberSet::from_member(own_member)).iter() {
-            let is_fast =
-                state.needs_coordinator || [member, own_member].contains(&state.leadership.member);
+            let is_fast = state.needs_coordinator
+                || lacks_standby
+                || [member, own_member].contains(&state.leadership.member);
             let interval = if is_fast {
                 context.config.heartbeat_interval
             } else {

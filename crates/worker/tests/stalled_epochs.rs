@@ -92,3 +92,17 @@ fn third_slow_member_loses_its_seat_to_a_recovered_one() {
         world.assert_no_double_work(1500);
     }
 }
+
+#[test]
+fn third_slow_member_is_found_as_soon_as_a_slow_coordinator_would_be() {
+    let mut world = World::start_with_pool(6, 2, 128);
+    let members = [1, 2, 3].map(|offset| world.get_follower(offset));
+    (members[..2].iter()).for_each(|&member| world.get_node(member).send_delay = to_duration(150));
+    world.run_load(to_duration(3000));
+    (members[..2].iter()).for_each(|&member| world.get_node(member).send_delay = to_duration(0));
+    world.run_load(to_duration(1000));
+    world.get_node(members[2]).send_delay = to_duration(100);
+    world.run_load(to_duration(640));
+    let slow_members = world.get_status(world.get_coordinator()).slow_members;
+    assert!(slow_members.contains(members[2].member), "{slow_members:?}");
+}
