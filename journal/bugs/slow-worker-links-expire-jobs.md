@@ -1,24 +1,20 @@
-# HANG24: with every worker's link at 100 Mbit/s, admitted jobs expire
+# HANG24, C15: with every worker's link full, admitted jobs expired and healthy members were evicted
 
 **Found by** a model's measurements.
 
-**Symptom.** Under overload on real processes, 86 to 95% of the admitted jobs succeeded.
+**Symptom.** With every link at 100 Mbit/s and an overload, 86 to 98% of the admitted jobs succeeded. Every expiry followed the replacement of a healthy member.
 
-**Causes.** A group reported its production from the times between finished batches. Batches on a full link finish together after seconds, so the leader admitted jobs against a
-rate that no longer existed. Also, the queue forms at one link, whose heartbeats are then late, and that healthy member is replaced. This is the contradiction in the manual's claim that overload evicts nobody.
+| Cause | Fix |
+|---|---|
+| A group reported its production from the times between finished batches, which finish together on a full link | The report uses each batch's age over the batches that ran at its start |
+| The queue of unfinished batches forms at any one of five equal links, which looked like a slow seat | [Each king measures its own link](../uniformly-full-links.md), and allows a seat the time that it would need itself |
+| That queue also silenced the epoch at the coordinator, which ended it as stalled | The stall timeout adds the time that two members report for the queue |
+| Heartbeats waited behind a lease's shares on one connection, for over the suspicion timeout | Rounds and inputs have their own channel, `worker_rounds` |
 
-**Fix, of the first cause.** The report uses each batch's age over the batches that ran at its start, and an unfinished batch counts at once.
+**Result.** With the first three fixes, four runs on processes had 326 of 326, 328 of 335, 373 of 373 and 202 of 216 jobs on time. With the last, six runs had 406 of 407, and all of 418 to 435,
+without a suspicion or an eviction.
 
-**Result.** One run before had 94.8% on time. Three after had 100%, 97.6% and 97.7%. In the last, whose logs were read, every expiry followed a replacement.
+**Tests.** `uniformly_full_links_evict_nobody` failed at each of its six capacities without the second fix, and at two without the third. `test_admitted_jobs_meet_the_default_timeout_on_full_worker_links`
+covers the last, and failed in about half of the runs without it.
 
-**What remains.** The replacements. No fix was built: from inside a group, the first of five equal links to fill looks like one slow link.
-
-**Test.** `test_admitted_jobs_meet_the_default_timeout_on_full_worker_links` in `tests/test_load.py` is expected to fail.
-
-## C15: uniformly full links evict healthy members
-
-In a later run of 20 s at 100 Mbit/s, all 738 admitted jobs succeeded and nobody was evicted. Seven simulator seeds at that capacity evicted nobody either.
-`uniformly_full_links_evict_nobody` uses 40 Mbit/s with fair queueing, and is expected to fail.
-
-Two signs that a witness's own link is full were compared with simulator traces, and neither was built. The quorum's wait for a batch is 0.4 to 1.3 s on full links, but as long on a network with 1% loss,
-where a capped member must still be evicted. The quorum's round trip rises to 130 ms, but a network that slows down everywhere raises it too.
+**Cost.** Four more connections for each member, and heartbeats no longer share a write with rounds.
