@@ -25,3 +25,7 @@ On one machine all roles share the same cores, so a starved agent cannot be told
 - The 248 ms were 26 to and from the leader, 5 in its queue, 45 of collection, 113 from lease to signature and 51 for the result's two commits.
 
 The series took 24 core-hours.
+
+## Second series: one shard
+
+**Question.** Do the first changes (deferred generation, a full pipeline, one sync before a vote, the contribution's thread, the rule for a slow bank) gain on separate machines what they gained on one, and what bounds the shard next?
