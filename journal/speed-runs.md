@@ -12,7 +12,7 @@ On one machine all roles share the same cores, so a starved agent cannot be told
 | Load | 28eb9ef9 | Before |
 |---|---|---|
 | 3,500/s offered for 20 s at 2 ms: goodput, and that from second 7 on | 1,679 and 1,825/s | 1,567 and 1,787/s |
-| The same, with one agent machine held to a third | 1,259 and 1,619/s | 704 and 945/s, with the `timeline` log |
+| The same, with one agent machine held to a third | 1,259 and 1,619/s | 704 and 952/s, with the `timeline` log |
 | 500/s at 20 ms: on time, p50 / p99 | 95.5%, 265 / 1,095 ms | All, 248 / 698 ms |
 | CPU-ms for a check in the agents at 500/s | 10.7 | 14.4 |
 | The same load with two agents for each bank | | 90.6%, 335 / 1,501 ms |
@@ -29,3 +29,17 @@ The series took 24 core-hours.
 ## Second series: one shard
 
 **Question.** Do the first changes (deferred generation, a full pipeline, one sync before a vote, the contribution's thread, the rule for a slow bank) gain on separate machines what they gained on one, and what bounds the shard next?
+
+The same layout, with AVX-512. One run each of 4f29ca77, without link-time optimization, and still with the former scheduler.
+
+| Load | 28eb9ef9 | 4f29ca77 |
+|---|---|---|
+| 4,000/s offered at 2 ms: goodput, and that from second 7 on | 1,456 and 1,811/s, with 47% of the leader's time withheld | 2,613 and 2,648/s |
+| Repeated plans in 15 s | 230 | 9 |
+| The same with one agent machine held to a third, twice | | 1,324 and 1,238/s, **with 382 and 3,617 incomplete verdicts**, and 127 and 854 expiries |
+| 500/s at 20 ms: p50 / p99 from second 5 on | 359 / 1,033 ms | 232 / 341 ms |
+| The same with two agents for each bank | | 309 / 442 ms, on saturated agent machines |
+| 1,000/s at 20 ms, and all connections dropped | | 2% missed, and no refusal after 2 s |
+
+**The incomplete verdicts were a regression that no run on one machine had shown.** The throttled machine had 28 runnable threads, but no single agent looked busy. So the new rule took its queue for latency, and the window let it grow to 2 s.
+The series took 24 core-hours.
