@@ -21,7 +21,7 @@ use bulwark_types::{
     time::Timestamp,
     wire,
 };
-use support::{AGENT, API_RUNTIME, LEDGER_START_TIME, TestWorld, WAIT_TIMEOUT};
+use support::{AGENT, API_RUNTIME, LEDGER_RUNTIME, LEDGER_START_TIME, TestWorld, WAIT_TIMEOUT};
 
 #[tokio::test]
 async fn agent_applies_its_policies_and_budget_and_keeps_the_input_of_unreachable_members() {
@@ -74,6 +74,22 @@ async fn agent_contributes_while_the_threads_of_its_api_are_busy() {
     assert!(!response.is_finished());
     drop(end_sender);
     assert_eq!(response.await.unwrap().0, 200);
+}
+
+#[tokio::test]
+async fn agent_contributes_while_the_thread_of_its_ledger_links_is_busy() {
+    let world = TestWorld::start().await;
+    let request_vote = |job| world.request_vote(world.build_batch_header(job..job + 1), false);
+    // The first contribution after a start can need the ledger.
+    assert!(request_vote(0).await.unwrap().input_digest.is_some());
+    let (start_sender, start) = tokio::sync::oneshot::channel();
+    let (end_sender, end) = std::sync::mpsc::channel::<()>();
+    LEDGER_RUNTIME.spawn(async move { (start_sender.send(()), end.recv()) });
+    start.await.unwrap();
+    for job in 1..5 {
+        assert!(request_vote(job).await.unwrap().input_digest.is_some());
+    }
+    drop(end_sender);
 }
 
 #[tokio::test]

@@ -64,10 +64,14 @@ pub const AGENT: NodeId = NodeId::Agent(AgentId {
 });
 
 /// Serves each agent's HTTP API, on one thread.
-pub static API_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+pub static API_RUNTIME: LazyLock<Runtime> = LazyLock::new(start_thread);
+/// Serves each agent's links to the replicas, on one thread.
+pub static LEDGER_RUNTIME: LazyLock<Runtime> = LazyLock::new(start_thread);
+
+fn start_thread() -> Runtime {
     let mut builder = runtime::Builder::new_multi_thread();
     builder.worker_threads(1).enable_all().build().unwrap()
-});
+}
 
 /// A request that waits for the test's answer.
 pub struct LedgerCall {
@@ -158,6 +162,7 @@ impl TestWorld {
         context.config_text = tokio::sync::watch::channel(text.into()).1;
         context.agent_table = Some(table);
         context.api_runtimes = vec![API_RUNTIME.handle().clone()];
+        drop((context.network).route_channel(Channel::Ledger, LEDGER_RUNTIME.handle().clone()));
         let readiness = context.readiness.clone();
         let started_at = Instant::now();
         let (sender, ledger_calls) = mpsc::unbounded_channel();
