@@ -20,6 +20,8 @@ def sample_host(pids: Iterable[int]) -> dict[str, Any]:
     sample: dict[str, Any] = {"time": time.time()}
     sample["host_ticks"] = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
     sample |= dict.fromkeys(("user_ticks", "system_ticks", "run_queue_ns", "resident_pages"), 0)
+    # For each thread name, the nanoseconds on a core and in a run queue.
+    sample["threads"] = {}
     for pid in pids:
         with suppress(OSError):
             fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
@@ -27,9 +29,15 @@ def sample_host(pids: Iterable[int]) -> dict[str, Any]:
             sample["system_ticks"] += int(fields[12])
             sample["resident_pages"] += int(fields[21])
             for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
-                sample["run_queue_ns"] += int(path.read_text().split()[1])
+                running_ns, waiting_ns = map(int, path.read_text().split()[:2])
+                sample["run_queue_ns"] += waiting_ns
+                name = path.with_name("comm").read_text().strip()
+                totals = sample["threads"].get(name, (0, 0))
+                sample["threads"][name] = (totals[0] + running_ns, totals[1] + waiting_ns)
     disks = map(str.split, Path("/proc/diskstats").read_text().splitlines())
     sample["disk_busy_ms"] = max((int(fields[12]) for fields in disks), default=0)
+    names, values = re.findall(r"^Tcp: (.*)$", Path("/proc/net/snmp").read_text(), re.MULTILINE)
+    sample["tcp"] = dict(zip(names.split(), map(int, values.split()), strict=True))
     return sample
 
 
@@ -57,7 +65,7 @@ def read_events(log_path: Path) -> list[dict[str, Any]]:
             except ValueError:
                 event = {"level": "ERROR", "message": line[:300]}
             message = event.get("message")
-            if event.get("target") == "batch_timeline":
+            if event.get("target") in ("batch_timeline", "contribution_timeline"):
                 events.append(event)
             elif event.get("target") != "timeline":
                 if event["level"] in ("WARN", "ERROR") and message != "slow check":

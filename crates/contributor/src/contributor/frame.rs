@@ -84,6 +84,18 @@ fn refuse_rows<'a>(rows: impl IntoIterator<Item = &'a mut CheckedRow>, refusal: 
     }
 }
 
+/// Logs a lower bound on the time from the formation of the batch of `request` to `step`.
+fn log_step(host: &impl Host, request: &PositionRequest, step: &str) {
+    let id = request.header.id;
+    tracing::debug!(
+        target: "contribution_timeline",
+        shard = id.shard.0,
+        sequence = id.sequence,
+        age = (host.get_ledger_time(id.shard)).map(|time| time.get_ms_since(request.ledger_time)),
+        "{step}"
+    );
+}
+
 fn select_contributed_rows(decisions: &[Decision]) -> RowSet {
     (0..decisions.len())
         .filter(|&index| decisions[index] == Decision::Contributed)
@@ -345,6 +357,7 @@ impl Contributor {
         )?;
         (self.metrics.sealed_position_bytes).increment(input.get_input().0.len() as u64);
         self.send_input(host, &request.header, request.member_mask, &input);
+        log_step(host, request, "input sent");
         Ok(Some(input.get_digest()))
     }
 
@@ -401,6 +414,7 @@ impl Contributor {
             let decisions = vec![Decision::Refused(refusal); row_count.min(MAX_ROW_COUNT)];
             return build_vote(None, &FramePositions::default(), decisions, &[]);
         }
+        log_step(host, request, "call received");
         let (mut rows, mut storage_time) = (self.check_rows(host, request, keys), Duration::ZERO);
         let mut positions = (self
             .read_positions(host, request, &mut rows, &mut storage_time)
@@ -428,6 +442,7 @@ impl Contributor {
             let before_sync = |decisions: &[Decision]| update_input(&positions, decisions);
             (self.charge_rows(host, requests, &deferral, storage_time, before_sync)).await
         };
+        log_step(host, request, "rows charged");
         let contributed_rows = select_contributed_rows(&decisions);
         for (index, row) in rows.iter().enumerate() {
             let is_contributed = contributed_rows.contains(index);
