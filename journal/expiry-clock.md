@@ -22,7 +22,7 @@ None of the others was built.
 
 Each replica notes since when its ledger time has advanced no faster than its monotonic clock. The leader logs that interval every 5 s, and whatever no interval covers is a gap.
 Followers measure too, so an election leaves none. The directory has the list up to the present, and an agent advances it by its own monotonic clock, so a step never reaches it without its gap.
-It advances by at most 4 s, and [closes the gaps over time that it has counted](bugs/gap-revives-expired-holds.md).
+It advances by at most 4 s, and [closes the gaps over time that it or a sibling has counted](bugs/gap-revives-expired-holds.md), also after a restart.
 
 A shard that has stayed ahead of corrected clocks must not judge other shards' holds by its time. So the clock also has that lead, which is subtracted for them.
 

@@ -54,6 +54,9 @@ at all agents. The other tests were not run without their fixes; the testers' sc
 Before the last fix, 16,500 seeds of the two modes gave three failures, all of [one bug](bugs/undone-deletion-leaves-gap.md). After it, the 240 default runs and 400 further seeds pass.
 An independent recorder of clients found no violation in two runs under faults, with 4,840 jobs and holds on 60% of the applications. With 109,000 deleted claims, the slowest check at midnight took 0.25 s, as before it.
 
+After the [two steps of a funding](bugs/funding-near-expiry-leaves-gap.md) and the [stored clocks](bugs/gap-revives-expired-holds.md), 700 further seeds passed in each of the model's five modes. The recorder found no violation in one run under faults,
+with 1,079 jobs, 267 fundings and a retention of 20 s. The model has no gaps of the clocks, so only `expiries.rs` tests those.
+
 ## Cost
 
 Checks with a hold, at 20 checks/s: four banks with two agents each, two shards, and a 20 ms round trip, on four cores of a busy host. The runs alternated. 28eb9ef9 was a release build and the new code a dev build, so the change is an upper bound.

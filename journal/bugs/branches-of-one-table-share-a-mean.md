@@ -16,9 +16,10 @@ The server so evaluates the branch's condition, wherever that is. A loan counts 
 | Look a new loan up only if reads go by single loans | Built first. The planner preferred the other strategy for 90 loans, so the test's new branch went unchecked. |
 | Refuse the book if the role cannot run the text | It refuses correct books with a branch of co-borrowers |
 
-**Tests.** `wrong_unit_in_one_of_two_branches_of_one_table_is_refused` was the expected failure. Three more tests of `units` cover nested views, joins, `WITH`, new loans and privileges.
+**Tests.** `wrong_unit_in_one_of_two_branches_of_one_table_is_refused` was the expected failure. Three more tests of `units` cover nested views, joins, `WITH`, new loans and privileges. All four fail without the division.
 
 **Open.** With snapshots alone and no privilege on the tables, the server shows the role the same rows for one branch and for two. Over 32 branches of one table, and those within a materialized view, also share a mean.
 In a table of over 8 MB, or with inlined reads, a new loan joins its branch's mean at the next snapshot.
 
-**Cost.** A snapshot runs one query for each such branch, and so does a read with changes if the table has up to 8 MB. A product whose loans are over ten times smaller or larger needs its own means, as in another table: it has the rows of a wrong unit.
+**Cost.** A snapshot runs one query for each such branch, and so does a read with changes if the table has up to 8 MB. In one run on one busy core, two branches of 600,000 loans took 2.9 s instead of 1.9 s without any check of units, and 8.1 s instead of 6.8 s with a grouped join.
+A product whose loans are over ten times smaller or larger needs its own means, as in another table: it has the rows of a wrong unit.

@@ -19,4 +19,4 @@ So a funding now has two steps. The first extends the claim, which then counts u
 
 **Tests.** `funding_near_the_expiry_fails_unless_the_hold_has_never_stopped_counting`, and `funding_that_is_interrupted_until_the_expiry_succeeds_only_if_the_hold_has_never_stopped_counting`, which failed without the second step at 1 of its first 43 times for the cut.
 
-**Cost.** A hold cannot be funded in its last 1.5 s. A funding takes twice the round trips and writes. After an interrupted one, the claim ends about a second late, and its closure is stored for a week.
+**Cost.** A hold cannot be funded in its last 1.5 s. A funding takes twice the round trips and writes: a median of 26, 31 and 29 ms instead of 12, 15 and 13, in alternating runs of a development build with two shards and two agents on loopback. After an interrupted one, the claim ends about a second late, and its closure is stored for a week.

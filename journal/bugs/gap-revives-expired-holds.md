@@ -21,7 +21,7 @@ Format version 2 of the file was not yet released, so it gained the field.
 Stored clocks alone leave the wrong approval: a file can be lost or a second old, and an agent that is cut from the shard lags its sibling. So a funding needs the claim to be unexpired by the replicas' wall clocks, which bound what any agent has counted.
 A state `Expired` in each claim was rejected: it is removed a minute later, and a restored shard then returns the claim.
 
-**Tests.** `holds/expiries.rs`. All of them failed with the former clocks and the former test of a funding. On processes, a restore of the shard with a restart of every agent gave 200 for the funding before the fix, and 404 after it.
+**Tests.** `holds/expiries.rs`. Its six passing tests failed with the stored clocks, the retired clocks and the new test of a funding disabled. On processes, a restore of the shard with a restart of every agent gave 200 for the funding before the fix, and 404 after it.
 
 **Open.** A hold still counts again if no file has its expiry. No process can tell that gap from a step of the clocks, in which the hold must count. Storing the clock ahead of time would cover a crash, and end holds early.
 
