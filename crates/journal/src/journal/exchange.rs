@@ -9,7 +9,9 @@
 //! never left, which the ledger refunds. No other charge may get the same ID or replace the same version, so a
 //! start skips the sequence numbers that can have been sent, and a request with a retry awaits its own sync.
 
-use bulwark_types::time::Timestamp;
+use std::collections::BTreeSet;
+
+use bulwark_types::{ids::JobId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,6 +43,19 @@ fn count_charges(record: &BudgetRecord) -> usize {
         BudgetRecord::Bucket(_, bucket) => 1 + bucket.charges.len(),
         _ => 1,
     }
+}
+
+/// Identifies the charge of `record` and its version.
+fn get_charge_version(record: &BudgetRecord) -> Option<(u64, u8, JobId, u32)> {
+    let BudgetRecord::Charge { charge, .. } = record else {
+        return None;
+    };
+    Some((
+        charge.sequence,
+        charge.origin,
+        charge.job_id,
+        charge.request_count,
+    ))
 }
 
 /// A request or a response between two siblings.
@@ -152,6 +167,8 @@ impl Journal {
             };
             // A new scan reads no segment, so it succeeds.
             if self.fill_page(&mut page)? {
+                // Only a replay reads a level.
+                (page.records).retain(|record| !matches!(record, BudgetRecord::Level(..)));
                 return Ok(page);
             }
             start = None;
@@ -252,14 +269,19 @@ impl Journal {
         sibling_index: u8,
         request: ExchangeMessage,
     ) -> Result<ExchangeMessage> {
+        let records = request.page.iter().flat_map(|page| &page.records);
+        let known_versions = BTreeSet::from_iter(records.filter_map(get_charge_version));
         let has_whole_journal = self.apply_message(sibling_index, request)?;
-        let response = ExchangeMessage {
+        let mut response = ExchangeMessage {
             has_whole_journal,
             ..self.build_message(sibling_index)?
         };
         // Otherwise this agent's next request would have no page, and its charges would wait for a second one.
-        if let Some(page) = &response.page {
+        if let Some(page) = &mut response.page {
             self.sibling_cursors.insert(sibling_index, Some(page.end));
+            page.records.retain(|record| {
+                get_charge_version(record).is_none_or(|version| !known_versions.contains(&version))
+            });
         }
         Ok(response)
     }
