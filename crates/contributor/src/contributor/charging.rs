@@ -5,7 +5,7 @@
 //!
 //! A joint check is one row with a budget for each applicant. It is charged to all of them or to none.
 
-use std::{collections::BTreeMap, mem::take, time::Duration};
+use std::{collections::BTreeMap, iter::repeat, mem::take, time::Duration};
 
 use bulwark_journal::{
     Denial, Journal, JournalError, Outcome, Release, Row, Table, Ticket,
@@ -69,6 +69,8 @@ struct PendingRow {
     stage: Stage,
     /// For each applicant for whom the ledger has been asked for refunds: the refusal if that budget is still exhausted.
     exhaustion_refusals: BTreeMap<usize, Refusal>,
+    /// Set with a refusal for an exhausted budget.
+    retry_seconds: Option<u32>,
 }
 
 impl PendingRow {
@@ -84,10 +86,22 @@ impl PendingRow {
             && self.applicants.iter().any(|row| row.query.is_some())
     }
 
-    /// Leaves only audit lines with `decision` to be staged.
-    fn drop_query(&mut self, decision: Decision) {
+    /// Stages only audit lines with `decision`.
+    fn stage_without_query(
+        &mut self,
+        journal: &mut Journal<impl Table>,
+        decision: Decision,
+    ) -> Result<(), JournalError> {
+        let queries = self
+            .applicants
+            .iter_mut()
+            .filter_map(|row| row.query.take());
+        let keys = Vec::from_iter(queries.map(|query| query.keys));
+        if decision == Decision::Refused(Refusal::BudgetExhausted) {
+            self.retry_seconds = journal.compute_retry_delay(&keys)?;
+        }
         self.decision = decision;
-        self.applicants.iter_mut().for_each(|row| row.query = None);
+        self.stage_row(journal)
     }
 
     fn stage_row(&mut self, journal: &mut Journal<impl Table>) -> Result<(), JournalError> {
@@ -128,8 +142,10 @@ impl PendingRow {
             (Denial::Exhausted(_), None) if must_defer => None,
             _ => return Ok(()),
         };
-        self.drop_query(refusal.map_or(Decision::Deferred, Decision::Refused));
-        self.stage_row(journal)
+        self.stage_without_query(
+            journal,
+            refusal.map_or(Decision::Deferred, Decision::Refused),
+        )
     }
 
     /// Decides on the row's tickets. If its contribution will not leave, every charge is withdrawn.
@@ -165,8 +181,7 @@ impl PendingRow {
             }
         };
         (tickets.iter()).try_for_each(|&ticket| journal.withdraw_charge(ticket))?;
-        self.drop_query(decision);
-        self.stage_row(journal)
+        self.stage_without_query(journal, decision)
     }
 }
 
@@ -319,7 +334,8 @@ impl Contributor {
         }
     }
 
-    /// Returns a decision for each of `requests`, once it may leave the bank.
+    /// Returns a decision for each of `requests`, once it may leave the bank. With the refusal of an exhausted
+    /// budget come the seconds until the row's budgets have room.
     ///
     /// From the cancellation of `deferral` on, a row that needs a refund or a fence is deferred. `storage_time`
     /// is how long the rows have waited for the book. `before_sync` gets the tentative decisions.
@@ -330,7 +346,7 @@ impl Contributor {
         deferral: &CancellationToken,
         storage_time: Duration,
         before_sync: impl FnMut(&[Decision]),
-    ) -> Vec<Decision> {
+    ) -> Vec<(Decision, Option<u32>)> {
         let rows = Vec::from_iter(requests.into_iter().map(|request| {
             PendingRow {
                 applicants: request.applicants,
@@ -339,6 +355,7 @@ impl Contributor {
                     .map_or(Decision::Contributed, Decision::Refused),
                 stage: Stage::Unstaged,
                 exhaustion_refusals: BTreeMap::new(),
+                retry_seconds: None,
             }
         }));
         let mut charging = Charging {
@@ -360,6 +377,12 @@ impl Contributor {
                 }
             }
         }
-        charging.decisions
+        let retry_seconds = charging.rows.iter().map(|row| row.retry_seconds);
+        Vec::from_iter(
+            charging
+                .decisions
+                .into_iter()
+                .zip(retry_seconds.chain(repeat(None))),
+        )
     }
 }

@@ -367,7 +367,7 @@ impl Contributor {
         host: &impl Host,
         requests: Vec<RowRequest>,
         storage_time: Duration,
-    ) -> Vec<Decision> {
+    ) -> Vec<(Decision, Option<u32>)> {
         let deferral = &CancellationToken::new();
         let charges = join_all(requests.into_iter().map(|request| async move {
             let decisions =
@@ -376,26 +376,6 @@ impl Contributor {
             decisions
         }));
         charges.await.concat()
-    }
-
-    /// Returns when the budgets of `subject` have room again, encrypted for its submitter.
-    async fn seal_retry_delay(
-        &self,
-        host: &impl Host,
-        submitter: BankId,
-        subject: &Subject,
-    ) -> Option<SealedRetryDelay> {
-        let hasher = BorrowerHasher::new(&host.get_secret(), &host.get_topology().settings);
-        let keys = self.list_budget_keys(&hasher, submitter, subject);
-        let (seconds, _) = (host
-            .run_journal(move |journal| journal.compute_retry_delay(&keys))
-            .await)
-            .ok()?;
-        Some(
-            subject
-                .salt
-                .seal_retry_delay(seconds?, host.create_rng().random()),
-        )
     }
 
     /// Answers `CollectionRequest::SealPositions` from a replica of the batch's shard.
@@ -433,7 +413,7 @@ impl Contributor {
                 digest = self.send_positions(host, request, positions, rows);
             }
         };
-        let mut decisions = if request.may_wait {
+        let answers = if request.may_wait {
             self.charge_deferred_rows(host, requests, storage_time)
                 .await
         } else {
@@ -443,6 +423,7 @@ impl Contributor {
             (self.charge_rows(host, requests, &deferral, storage_time, before_sync)).await
         };
         log_step(host, request, "rows charged");
+        let (mut decisions, retry_seconds): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let contributed_rows = select_contributed_rows(&decisions);
         for (index, row) in rows.iter().enumerate() {
             let is_contributed = contributed_rows.contains(index);
@@ -466,13 +447,10 @@ impl Contributor {
         }
         let submitters = header.rows.iter().map(|row| row.submitter);
         self.record_decisions(requested_at, submitters.zip(&decisions));
-        let retry_delays =
-            izip!(&header.rows, &rows, &decisions).map(async |(row, checked, decision)| {
-                let is_exhausted = *decision == Decision::Refused(Refusal::BudgetExhausted);
-                let subject = checked.subject.as_ref().ok().filter(|_| is_exhausted)?;
-                self.seal_retry_delay(host, row.submitter, subject).await
-            });
-        let retry_delays = join_all(retry_delays).await;
+        let retry_delays = Vec::from_iter(rows.iter().zip(retry_seconds).map(|(row, seconds)| {
+            let salt = &row.subject.as_ref().ok()?.salt;
+            Some(salt.seal_retry_delay(seconds?, host.create_rng().random()))
+        }));
         build_vote(
             digest.unwrap_or_default(),
             &positions,
