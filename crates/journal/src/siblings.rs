@@ -423,12 +423,8 @@ impl Siblings {
                 && !(charge.floor.time >= ticket.payment.charged_at
                     && bucket.has_earlier_attempt(charge))
         });
-        // The exchange may have brought a sibling's floor.
-        let min_count = if is_retry {
-            0.0
-        } else {
-            floor.query_count + ticket.payment.cost.count_units()
-        };
+        // The exchange may have brought a sibling's floor. A retry's older charge need not have been released.
+        let min_count = floor.query_count + ticket.payment.cost.count_units();
         // It may also have brought the same attempt under another recovery ID.
         let may_exceed_capacity = ticket.payment.may_exceed_capacity
             && (bucket.charges.iter())

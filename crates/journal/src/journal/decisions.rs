@@ -223,9 +223,13 @@ impl<S: Table> Journal<S> {
     /// Decides whether the contribution of `ticket` may leave.
     pub fn decide_release(&mut self, ticket: Ticket) -> Result<Release> {
         let mut bucket: Bucket = self.storage.read_entry(&ticket.key)?.unwrap_or_default();
-        let (floor, losses, limits) = (self.get_floor(), &self.state.losses, self.limits);
+        let (mut floor, losses, limits) = (self.get_floor(), &self.state.losses, self.limits);
         // The exchange may have brought a sibling's loss.
         losses.add_to_bucket(Some(&ticket.key), &mut bucket, limits);
+        // A loss only raises a fenced budget to its capacity, which must not include this unreleased charge.
+        let mut lost_bucket = Bucket::default();
+        losses.add_to_bucket(Some(&ticket.key), &mut lost_bucket, limits);
+        floor.query_count = (floor.query_count).max(lost_bucket.count_queries(floor.time, limits));
         let lost_count = (losses.build_unused_bucket(limits)).count_share(
             limits.agent_index,
             u64::MAX,

@@ -789,3 +789,24 @@ fn charge_that_only_the_sibling_has_after_a_crash_refunds_no_later_one() {
         assert_eq!([0, 1].map(|index| bank.exhaust_budget(index, 1)), [0, 0]);
     }
 }
+
+#[test]
+fn charge_that_waits_through_the_loss_of_an_exhausted_budget_is_refused() {
+    for has_retry in [false, true] {
+        let mut bank = TestBank::start(2, 1, 2);
+        let tickets = Vec::from_iter(
+            (0..=u8::from(has_retry))
+                .flat_map(|_| bank.agents[1].charge_query(build_query(1, 1)).unwrap()),
+        );
+        let journal = bank.agents[1].journal.take();
+        assert_eq!(bank.exhaust_budget(0, 1), 2);
+        bank.damage_journal(0);
+        bank.restart_agent(0);
+        bank.agents[1].journal = journal;
+        bank.settle();
+        for ticket in tickets {
+            let release = bank.agents[1].get_journal().decide_release(ticket).unwrap();
+            assert_eq!(release, Release::Exhausted, "has_retry = {has_retry}");
+        }
+    }
+}
