@@ -61,7 +61,12 @@ pub struct Head {
 impl Head {
     /// Returns `None` if the file is missing or damaged.
     pub fn read(data_directory: &Path) -> Result<Option<Self>> {
-        read_intact_file(&HEAD_FORMAT, &data_directory.join(HEAD_FILE))
+        let path = data_directory.join(HEAD_FILE);
+        // The lock of a first start creates an empty file, which deserves no warning.
+        match path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            true => Ok(None),
+            false => read_intact_file(&HEAD_FORMAT, &path),
+        }
     }
 }
 
