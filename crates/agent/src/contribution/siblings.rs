@@ -94,7 +94,7 @@ async fn exchange_until_complete(agent: &Agent, sibling: AgentId, deadline: Inst
 
 /// Returns whether `sibling` is responsive.
 async fn exchange_journals(agent: &Agent, sibling: AgentId) -> bool {
-    let deadline = Instant::now() + DETACHMENT_TIMEOUT / 10;
+    let deadline = Instant::now() + DETACHMENT_TIMEOUT;
     let mut exchange = pin!(exchange_until_complete(agent, sibling, deadline));
     let result = timeout_at(deadline, &mut exchange).await;
     if result == Ok(Some(())) {
