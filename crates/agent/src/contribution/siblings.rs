@@ -37,7 +37,7 @@ const MAX_EXCHANGE_COUNT: usize = 4;
 pub async fn answer_exchange(agent: &Agent, sibling: AgentId, request: &[u8]) -> Option<Bytes> {
     let (request, journal) = (wire::decode(request).ok()?, &agent.contributor.journal);
     let answer =
-        journal.run_without_sync(move |journal| journal.answer_exchange(sibling.index, request));
+        journal.run_until_synced(move |journal| journal.answer_exchange(sibling.index, request));
     Some(wire::encode(&answer.await.ok()?))
 }
 
