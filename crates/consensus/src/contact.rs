@@ -15,7 +15,7 @@ const LATE_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 /// This many late requests add one `election_timeout` to a follower's timeout.
 const LATE_REQUESTS_PER_STEP: usize = 3;
 const MAX_STEP_COUNT: usize = 3;
-/// A follower's timeout is at least this multiple of a recent request's lateness.
+/// A follower's timeout is at least this multiple of a recent request's lateness, and of its leader's queueing delay.
 const LATENESS_FACTOR: u32 = 4;
 /// A follower observes requests for this long before it relies on their regularity.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(1);
@@ -37,6 +37,8 @@ pub(crate) struct Contacts {
     /// The arrival times of the newest requests that followed half an `election_timeout` of silence.
     late_requests: VecDeque<Instant>,
     lateness: RecentPeak<{ LATE_REQUEST_LIFETIME.as_secs() }>,
+    /// The queueing delay that the last replication request reported for its sender.
+    leader_queueing_delay: Duration,
 }
 
 impl Contacts {
@@ -87,9 +89,10 @@ impl Contacts {
         (!has_majority || period_count % 2 == 1) && !self.has_stalled(config)
     }
 
-    /// Records a replication request of the leader with `vote`.
-    pub fn record_request(&mut self, config: &Config, vote: Vote) {
+    /// Records a replication request of the leader with `vote` and `queueing_delay`.
+    pub fn record_request(&mut self, config: &Config, vote: Vote, queueing_delay: Duration) {
         let now = Instant::now();
+        self.leader_queueing_delay = queueing_delay;
         self.first_request_at.get_or_insert(now);
         let previous = self.last_request.replace((vote, now));
         let Some((_, previous_time)) = previous.filter(|(previous, _)| *previous == vote) else {
@@ -110,9 +113,10 @@ impl Contacts {
 
     /// Returns how long a follower waits for a silent leader.
     pub fn compute_timeout(&self, config: &Config, base_timeout: Duration) -> Duration {
+        let timeout = self.extend_timeout(config, base_timeout);
         match self.compute_timeout_factor() {
-            1 => self.extend_timeout(config, base_timeout),
-            factor => base_timeout.max(config.election_timeout * factor),
+            1 => timeout,
+            factor => timeout.max(config.election_timeout * factor),
         }
     }
 
@@ -123,6 +127,9 @@ impl Contacts {
     }
 
     fn extend_timeout(&self, config: &Config, base_timeout: Duration) -> Duration {
+        // The next request waits in the same queue.
+        let queue_timeout = self.leader_queueing_delay * LATENESS_FACTOR;
+        let base_timeout = base_timeout.max(queue_timeout.min(config.get_stall_timeout()));
         if (self.first_request_at).is_none_or(|time| time.elapsed() < OBSERVATION_DURATION) {
             return base_timeout.max(config.election_timeout);
         }

@@ -54,6 +54,11 @@ pub trait Network: Send + Sync + 'static {
         SegmentCounts::default()
     }
 
+    /// Returns how many bytes this process has sent to any process, since any fixed time.
+    fn count_sent_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns the processes that this network now accepts as the replicas.
     fn get_membership(&self) -> Membership {
         Membership::default()

@@ -57,6 +57,8 @@ pub(crate) struct Latencies {
     /// The followers whose next entry or heartbeat is a sample, and how late that was requested.
     pub due_samples: BTreeMap<ReplicaIndex, Duration>,
     round_trip: Duration,
+    /// By how much a leader's latency exceeds `round_trip`, as of its last check. Zero for a follower.
+    pub queueing_delay: Duration,
     /// How late this replica's own timers are.
     pub timer_lateness: RecentPeak<{ SAMPLE_LIFETIME.as_secs() }>,
     peer_health: BTreeMap<ReplicaIndex, (Instant, Health)>,
@@ -88,6 +90,7 @@ impl Latencies {
             samples: BTreeMap::new(),
             due_samples: BTreeMap::new(),
             round_trip: Duration::ZERO,
+            queueing_delay: Duration::ZERO,
             timer_lateness: RecentPeak::default(),
             peer_health: BTreeMap::new(),
             demotion: None,
@@ -126,6 +129,12 @@ impl Latencies {
         self.round_trip
     }
 
+    /// Sets `queueing_delay` from the samples of the last `window`.
+    pub fn update_queueing_delay(&mut self, window: Duration) {
+        let latency = self.measure_latency(window).unwrap_or_default();
+        self.queueing_delay = latency.min(MAX_ROUND_TRIP).saturating_sub(self.round_trip);
+    }
+
     /// Returns the median round trip to the nearest majority during the last `window`. A lost packet
     /// delays those behind it, so a mean would make a busy leader seem slower than idle followers.
     pub fn measure_latency(&self, window: Duration) -> Option<Duration> {
@@ -143,14 +152,21 @@ impl Latencies {
             self.select_majority_value(limits),
         );
         tracing::trace!(?latency, ?limit, "compared the latency with the peers");
-        self.exceeds_loss_limit() || limit.is_some_and(|limit| latency > Some(limit))
+        self.exceeds_loss_limit(HEALTH_WINDOW) || limit.is_some_and(|limit| latency > Some(limit))
     }
 
-    /// Like [`Self::exceeds_peer_limits`], for the loss alone.
-    pub fn exceeds_loss_limit(&self) -> bool {
+    /// Returns whether the loss exceeds the limits of a majority since any sample of the last
+    /// `HEALTH_WINDOW`. The whole window would dilute a loss that has just begun.
+    pub fn has_recent_loss(&self) -> bool {
+        (self.samples.values().flatten())
+            .map(|sample| sample.received_at.elapsed())
+            .any(|window| window <= HEALTH_WINDOW && self.exceeds_loss_limit(window))
+    }
+
+    fn exceeds_loss_limit(&self, window: Duration) -> bool {
         let limits = self.list_health().map(|(_, peer)| peer.loss_limit_permille);
         let (segments, limit) = (
-            self.count_segments(HEALTH_WINDOW),
+            self.count_segments(window),
             self.select_majority_value(limits),
         );
         tracing::trace!(?segments, limit, "compared the loss with the peers");

@@ -11,10 +11,11 @@ use tokio::time::{Instant, sleep_until};
 use crate::applier::Raft;
 use crate::exclusion::Exclusion;
 use crate::handover::hand_over_leadership;
+use crate::link_test::LinkTest;
 use crate::peer::spawn_probe;
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
-use crate::slow_leader::{CHECK_INTERVAL, SlowLeaderDetector};
+use crate::slow_leader::{CHECK_INTERVAL, LATENCY_WINDOW, SlowLeaderDetector};
 use crate::types::LogId;
 use crate::{ReplicaIndex, Role};
 
@@ -47,7 +48,7 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
     while (status.wait_for(|status| status.role == Role::Leader).await).is_ok() {
         let first_ballot = shared.get_serving_ballot().ok();
         let (mut detector, mut absences) = (SlowLeaderDetector::new(), Absences::default());
-        let mut last_progress = (None, Duration::ZERO);
+        let (mut last_progress, mut link_test) = ((None, Duration::ZERO), LinkTest::default());
         loop {
             let due_at = Instant::now() + CHECK_INTERVAL;
             sleep_until(due_at).await;
@@ -56,11 +57,12 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
             else {
                 // Lost segments can cause an election before the handover is due.
                 let mut latencies = shared.latencies.lock();
-                if latencies.exceeds_loss_limit() {
+                if latencies.has_recent_loss() {
                     latencies.record_demotion(Duration::ZERO);
                 }
                 break;
             };
+            (shared.latencies.lock()).update_queueing_delay(LATENCY_WINDOW);
             request_samples(&shared, due_at, !detector.slow_duration.is_zero());
             let planned = queue.get_planned_exclusion(ballot);
             if let Some(exclusion) = select_exclusion_step(&shared, &queue, planned, &mut absences)
@@ -85,11 +87,14 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
                 hand_over_leadership(&shared, &queue, &raft, successor_mask).await;
                 break;
             }
-            if is_leader_slow(&shared, &mut detector) {
-                hand_over_leadership(&shared, &queue, &raft, u8::MAX).await;
+            let present_mask = absences.get_present_mask();
+            let faster_mask = link_test.poll_successors(&shared, &detector, present_mask);
+            if let Some(successor_mask) = check_slowness(&shared, &mut detector, faster_mask) {
+                hand_over_leadership(&shared, &queue, &raft, successor_mask).await;
                 break;
             }
         }
+        shared.latencies.lock().queueing_delay = Duration::ZERO;
     }
 }
 
@@ -159,22 +164,34 @@ fn measure_commit_stall(
     last_progress.1
 }
 
-fn is_leader_slow(shared: &Shared, detector: &mut SlowLeaderDetector) -> bool {
+/// Returns the mask of the possible successors, if this leader must hand over because it is slow.
+/// `faster_mask` is the result of the [`LinkTest`].
+fn check_slowness(
+    shared: &Shared,
+    detector: &mut SlowLeaderDetector,
+    faster_mask: Option<u8>,
+) -> Option<u8> {
     let disk_lag = detector.measure_disk_lag(find_overtaken_write(shared));
     if disk_lag >= shared.config.get_stall_timeout() {
         tracing::warn!(
             ?disk_lag,
             "a log write has stalled; handing leadership over"
         );
-        return true;
+        return Some(u8::MAX);
     }
     let mut latencies = shared.latencies.lock();
-    let Some(latency) = detector.check_latency(&latencies) else {
-        return false;
-    };
+    let (latency, faster_mask) = detector.check_latency(&latencies).zip(faster_mask)?;
+    if faster_mask == 0 {
+        tracing::warn!(
+            ?latency,
+            "this leader is slow, and no follower has a faster link"
+        );
+        detector.accept_latency(latency);
+        return None;
+    }
     tracing::warn!(?latency, "this leader is slow; handing leadership over");
     latencies.record_demotion(latency);
-    true
+    Some(faster_mask)
 }
 
 /// Returns the start of the log write in progress, if a majority of followers has already committed

@@ -22,6 +22,7 @@ mod latency;
 mod leader_monitor;
 mod leadership;
 mod ledger_clock;
+mod link_test;
 mod log_store;
 mod membership;
 mod peer;

@@ -175,6 +175,12 @@ impl Shared {
         self.latencies.lock().get_round_trip()
     }
 
+    /// Returns the round trip, with a leader's queueing delay.
+    pub fn get_latency(&self) -> Duration {
+        let latencies = self.latencies.lock();
+        latencies.get_round_trip() + latencies.queueing_delay
+    }
+
     /// See [`Config::compute_base_timeout`].
     pub fn get_base_timeout(&self) -> Duration {
         self.config.compute_base_timeout(self.get_round_trip())
@@ -182,7 +188,7 @@ impl Shared {
 
     /// Returns the timeout of a request that waits for no disk.
     pub fn get_request_timeout(&self) -> Duration {
-        self.config.election_timeout + self.get_round_trip() * 2
+        self.config.election_timeout + self.get_latency() * 2
     }
 
     /// Returns whether a log write has been in progress for longer than `limit`.

@@ -10,7 +10,7 @@ use crate::latency::Latencies;
 /// The time between two checks of a leader.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The window of the leader's latency. One stall, however long, makes it slow for only this long.
-const LATENCY_WINDOW: Duration = Duration::from_millis(400);
+pub(crate) const LATENCY_WINDOW: Duration = Duration::from_millis(400);
 /// The leader hands over when it has been slow for this much longer than it has not.
 const SLOW_DURATION_LIMIT: Duration = Duration::from_secs(1);
 
@@ -20,8 +20,9 @@ pub(crate) struct SlowLeaderDetector {
     pub slow_duration: Duration,
     /// The last time at which this leader was slow, or the start of its term.
     slow_at: Instant,
-    /// The latency with which a predecessor handed over. It is `None` once this leader has not been
-    /// slow for two `SLOW_DURATION_LIMIT`, which shows that the load alone makes no leader slow.
+    /// The latency with which a predecessor handed over, or with which no follower had a faster link.
+    /// It is `None` once this leader has not been slow for two `SLOW_DURATION_LIMIT`, which shows
+    /// that the load alone makes no leader slow.
     inherited_latency: Option<Duration>,
     /// The start of a log write that the followers have overtaken, and when that was first seen.
     overtaken_write: Option<(Instant, Instant)>,
@@ -57,6 +58,16 @@ impl SlowLeaderDetector {
             self.slow_duration.saturating_sub(elapsed)
         };
         (self.slow_duration >= SLOW_DURATION_LIMIT).then_some(latency)
+    }
+
+    /// Returns whether a handover is likely, so that the followers' links must be tested.
+    pub fn is_handover_near(&self) -> bool {
+        self.slow_duration >= SLOW_DURATION_LIMIT / 2
+    }
+
+    /// Records that any leader would have `latency` under the present load.
+    pub fn accept_latency(&mut self, latency: Duration) {
+        (self.inherited_latency, self.slow_duration) = (Some(latency), Duration::ZERO);
     }
 
     /// Returns for how long the followers have been ahead of the log write from `started_at`. Disks

@@ -52,6 +52,10 @@ impl bulwark_consensus::Network for ShardNetwork {
         }
     }
 
+    fn count_sent_bytes(&self) -> u64 {
+        self.network.count_sent_bytes()
+    }
+
     fn count_segments(&self, replica: ReplicaIndex) -> SegmentCounts {
         let (sent_count, lost_count) =
             (self.network).get_segment_counts(self.get_peer(replica), self.channel);

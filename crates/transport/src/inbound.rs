@@ -139,6 +139,8 @@ pub(crate) struct Server {
     pub(crate) read_tcp_state: TcpStateReader,
     pub(crate) stall_monitor: StallMonitor,
     segment_counts: Mutex<HashMap<(NodeId, Channel), SegmentCounts>>,
+    /// The bytes of all frames that this process has sent.
+    pub(crate) sent_byte_count: Arc<std::sync::atomic::AtomicU64>,
 }
 
 impl Server {
@@ -162,6 +164,7 @@ impl Server {
                 read_tcp_state,
                 stall_monitor: StallMonitor::default(),
                 segment_counts: Mutex::default(),
+                sent_byte_count: Arc::default(),
             }),
             Inbox(receiver),
         )

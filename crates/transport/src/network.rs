@@ -169,6 +169,11 @@ impl Network {
         *self.0.server.get_segment_counts(peer, channel).lock()
     }
 
+    /// Returns how many bytes this process has sent to all peers on all channels.
+    pub fn count_sent_bytes(&self) -> u64 {
+        (self.0.server.sent_byte_count).load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Returns the newest wire version in which a message or request to `peer` on `channel` may be
     /// encoded: the negotiated one, or the oldest while there is no connection.
     pub fn get_wire_version(&self, peer: NodeId, channel: Channel) -> u8 {

@@ -152,7 +152,7 @@ impl Client {
     async fn wait_for_majority(&self) -> Result<(), NetworkError> {
         let (shared, config) = (&self.shared, &self.shared.config);
         let deadline = Instant::now() + config.election_timeout;
-        let round_trip = shared.get_round_trip();
+        let round_trip = shared.get_latency();
         while shared
             .contacts
             .lock()

@@ -25,8 +25,10 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let time = clock.read_message_time(reading);
     drop(clock);
     let incarnations = shared.incarnations.lock().list_incarnations();
+    let queueing_delay_ms = shared.latencies.lock().queueing_delay.as_millis() as u16;
     Trailer {
         time,
+        queueing_delay_ms,
         reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
         identity: shared.config.identity,
         is_diverged,

@@ -39,6 +39,18 @@ pub(super) enum Request {
     Snapshot(SnapshotChunk),
     /// Answered with `()`.
     TransferLeader(TransferLeaderRequest<Types>),
+    /// Answered with whether the test has passed.
+    TestTransfer(TransferTest),
+    /// The data of that test. Answered with `()`.
+    Padding(Bytes),
+}
+
+/// Asks a replica to send `byte_count` bytes to `receiver` within `max_duration`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct TransferTest {
+    pub receiver: ReplicaIndex,
+    pub byte_count: u32,
+    pub max_duration: Duration,
 }
 
 impl Request {
@@ -70,6 +82,8 @@ pub(super) struct Trailer {
     pub is_disk_stalled: bool,
     /// The replicas that answer the sender's probes.
     pub reachable_mask: u8,
+    /// See [`crate::latency::Latencies::queueing_delay`].
+    pub queueing_delay_ms: u16,
     pub time: MessageTime,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,

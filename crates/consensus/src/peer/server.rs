@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -21,6 +22,7 @@ use super::pre_vote::answer_pre_vote;
 use super::probe::{build_report, spawn_probe};
 use super::sequencer::Sequencer;
 use super::snapshot_receiver::SnapshotReceiver;
+use super::transfer_test::run_transfer_test;
 use super::validation::merge_commits;
 use crate::ReplicaIndex;
 use crate::applier::{Machine, Raft};
@@ -91,7 +93,8 @@ impl Server {
             }
             Request::Append(request) => {
                 let received_at = Instant::now();
-                let reply = self.handle_append(request).await;
+                let queueing_delay = Duration::from_millis(trailer.queueing_delay_ms.into());
+                let reply = self.handle_append(request, queueing_delay).await;
                 let reply = reply.map(|reply| (reply, received_at.elapsed()));
                 self.encode_response(check_sender().and(self.record_divergence(reply)))
             }
@@ -110,6 +113,10 @@ impl Server {
             Request::TransferLeader(request) => {
                 self.encode_response(self.handle_transfer(request).await)
             }
+            Request::TestTransfer(test) => {
+                self.encode_response(Ok(run_transfer_test(&self.shared, test).await))
+            }
+            Request::Padding(_) => self.encode_response(Ok(())),
         }
     }
 
@@ -184,6 +191,7 @@ impl Server {
     async fn handle_append(
         &self,
         mut request: AppendEntriesRequest<Types>,
+        queueing_delay: Duration,
     ) -> Result<AppendReply, Refusal> {
         let (raft, config) = (self.get_raft()?, &self.shared.config);
         (self
@@ -193,7 +201,7 @@ impl Server {
         if !merge_commits(&request, &mut self.shared.log.lock()) {
             return Err(Refusal::Diverged);
         }
-        (self.shared.contacts.lock()).record_request(config, request.vote);
+        (self.shared.contacts.lock()).record_request(config, request.vote, queueing_delay);
         // The leader has given up on the earlier requests, which still hold their entries here.
         if !request.entries.is_empty() && self.shared.is_disk_stalled(config.get_disk_timeout()) {
             return Err(Refusal::DiskStalled);

@@ -7,6 +7,7 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::message::{AppendReply, Report, Request, SnapshotReply, VoteReply};
+use super::transfer_test::MAX_TEST_BYTES;
 use crate::storage::Log;
 use crate::types::{Ballot, LogId, Snapshot, Types, Vote};
 use crate::{Config, ReplicaIndex};
@@ -117,7 +118,11 @@ impl Request {
                 && (vote.leader_id.node_id, vote.committed) == (from_index, is_leader)
         };
         match self {
-            Self::Probe { .. } => true,
+            Self::Probe { .. } | Self::Padding(_) => true,
+            Self::TestTransfer(test) => {
+                test.byte_count <= MAX_TEST_BYTES
+                    && config.list_peers().any(|index| index == test.receiver)
+            }
             Self::Append(request) => {
                 is_senders(request.vote, true) && has_valid_entries(config, request)
             }
@@ -144,6 +149,12 @@ pub(super) trait Reply: serde::de::DeserializeOwned {
 }
 
 impl Reply for () {
+    fn is_valid(&self, _: &Config, _: &Request) -> bool {
+        true
+    }
+}
+
+impl Reply for bool {
     fn is_valid(&self, _: &Config, _: &Request) -> bool {
         true
     }

@@ -33,6 +33,8 @@ pub struct Links {
     pub interfaces: [Interface; REPLICA_COUNT as usize],
     /// By sender and receiver. Each message is one segment.
     pub segments: BTreeMap<(ReplicaIndex, ReplicaIndex), SegmentCounts>,
+    /// By sender.
+    pub sent_byte_counts: [u64; REPLICA_COUNT as usize],
     /// When each interface will have sent its queue.
     idle_times: BTreeMap<ReplicaIndex, Instant>,
     /// When the last message was sent, and a receiver that closes once it has arrived.
@@ -40,6 +42,16 @@ pub struct Links {
 }
 
 impl Links {
+    /// Returns when the interface of replica `from` will have sent `byte_count` more bytes.
+    pub fn enqueue_bytes(&mut self, from: ReplicaIndex, byte_count: usize) -> Instant {
+        self.sent_byte_counts[usize::from(from)] += byte_count as u64;
+        let seconds = (self.interfaces[usize::from(from)].bytes_per_second)
+            .map_or(0.0, |rate| byte_count as f64 / rate as f64);
+        let idle_at = self.idle_times.entry(from).or_insert_with(Instant::now);
+        *idle_at = Instant::now().max(*idle_at) + Duration::from_secs_f64(seconds);
+        *idle_at
+    }
+
     /// The future ends when the message arrives. Dropping its output releases the next message.
     pub fn send_message(
         &mut self,
@@ -49,12 +61,8 @@ impl Links {
     ) -> impl Future<Output = oneshot::Sender<()>> + use<> {
         let [sender, receiver] = [from, to].map(|index| self.interfaces[usize::from(index)]);
         let now = Instant::now();
-        let idle_at = self.idle_times.entry(from).or_insert(now);
-        let seconds = (sender.bytes_per_second).map_or(0.0, |rate| {
-            (byte_count + OVERHEAD_BYTES) as f64 / rate as f64
-        });
-        *idle_at = now.max(*idle_at) + Duration::from_secs_f64(seconds);
-        let mut arrival_time = *idle_at + Duration::from_millis(sender.delay_ms);
+        let mut arrival_time = self.enqueue_bytes(from, byte_count + OVERHEAD_BYTES)
+            + Duration::from_millis(sender.delay_ms);
 
         let (turn, arrival) = oneshot::channel();
         let previous = self.last_messages.insert(direction, (now, arrival));

@@ -29,7 +29,7 @@ impl Kind {
         type Vote = (u64, u8, bool);
         type VoteRequest = (Vote, Option<(u64, u8, u64)>, Option<Vote>);
         match request {
-            [_, _, 0, ..] => Self::Probe,
+            [_, _, 0 | 5 | 6, ..] => Self::Probe,
             [_, _, 2, fields @ ..] => {
                 match postcard::from_bytes::<(VoteRequest, bool)>(fields).expect("a vote request") {
                     (_, true) => Self::PreVote,
@@ -184,6 +184,11 @@ impl Network for SimulatedNetwork {
             revision: 1 + u64::from(replaced_index.is_some()),
             keys: ALL.map(build_keys).into(),
         }
+    }
+
+    fn count_sent_bytes(&self) -> u64 {
+        (self.0.conditions.lock().links.as_ref())
+            .map_or(0, |links| links.sent_byte_counts[usize::from(self.1)])
     }
 
     fn count_segments(&self, to: ReplicaIndex) -> SegmentCounts {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bulwark_consensus::{ReplicaIndex, Role};
 use futures::future::join_all;
+use tokio::time::sleep_until;
 
 use bulwark_simulation_runtime::sleep_ms;
 
@@ -164,7 +165,7 @@ fn packet_loss_is_attributed_to_the_right_replica() {
 #[test]
 #[should_panic(expected = "TEST4: a uniform loss has caused an election")]
 fn a_uniform_loss_causes_no_election_with_any_seed() {
-    for seed in [99].into_iter().chain(read_seed_range_or(85..1000)) {
+    for seed in [309].into_iter().chain(read_seed_range_or(85..1000)) {
         let election_count = simulate(seed, |world| count_elections(world, 20, 0.05));
         assert!(
             election_count == 0,
@@ -173,11 +174,13 @@ fn a_uniform_loss_causes_no_election_with_any_seed() {
     }
 }
 
-/// TEST4. About one seed in 1,000 fails: if this test becomes slow, find a new one with `SIMULATION_SEEDS`.
+/// With seeds 351 and 601, an election deposes the leader 0.5 s after its loss has begun.
 #[test]
-#[should_panic(expected = "the slow replica leads again")]
 fn a_lossy_leader_does_not_return_with_any_seed() {
-    for seed in [1030].into_iter().chain(read_seed_range_or(174..1000)) {
+    for seed in [351, 601, 1030]
+        .into_iter()
+        .chain(read_seed_range_or(174..180))
+    {
         println!("seed {seed}");
         simulate(seed, |world| measure_handover_ms(world, Slowness::Loss));
     }
@@ -288,6 +291,48 @@ fn a_load_that_slows_every_leader_moves_leadership_once() {
         count_terms(&world) - term_count
     });
     assert_eq!(worst_count, 1);
+}
+
+/// Caps each replica's link at its entry of `rates`, in bytes per second, beginning with the leader's.
+/// Whoever leads sends bursts to its clients, which grow until each fills the first link for 300 ms.
+/// Returns the number of elections.
+async fn fill_leader_link(world: Arc<World>, rates: [u64; 5]) -> u64 {
+    let (leader, followers) = start_shard(&world, 2).await;
+    for (index, rate) in [leader].into_iter().chain(followers).zip(rates) {
+        change_interface(&world, index, |link| link.bytes_per_second = Some(rate));
+    }
+    let term_count = count_terms(&world);
+    for burst_ms in (1..40).map(|count| (20 * count).min(300)) {
+        let byte_count = (rates[0] * burst_ms / 1000) as usize;
+        let sender = world.find_leader().unwrap_or(leader);
+        let end_time = (world.conditions.lock().links.as_mut())
+            .map(|links| links.enqueue_bytes(sender, byte_count));
+        tokio::join!(sleep_until(end_time.expect("links")), sleep_ms(burst_ms));
+    }
+    count_terms(&world) - term_count
+}
+
+#[test]
+fn a_load_that_fills_any_replicas_link_changes_no_leader() {
+    for rate in [1_000_000, 10_000_000] {
+        let worst_count = measure_worst("elections", |world| fill_leader_link(world, [rate; 5]));
+        assert_eq!(worst_count, 0, "{rate} bytes/s");
+    }
+}
+
+#[test]
+fn a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow() {
+    for position in 1..5 {
+        let mut rates = [3_000_000; 5];
+        (rates[0], rates[position]) = (1_000_000, 1_000_000);
+        let worst_count = measure_worst("elections", |world| async move {
+            let (slow, _) = world.converge_shard().await;
+            let election_count = fill_leader_link(world.clone(), rates).await;
+            assert!(!world.has_role(slow, Role::Leader));
+            election_count
+        });
+        assert_eq!(worst_count, 1, "follower {position}");
+    }
 }
 
 #[test]

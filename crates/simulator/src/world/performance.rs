@@ -58,6 +58,8 @@ pub struct PerformanceModel {
     /// that it gets, since a check of all banks would need many more.
     pub first_input_sender: ProcessIndex,
     queue_end_times: BTreeMap<Queue, Duration>,
+    /// The weighted bytes that each process has sent.
+    pub sent_byte_counts: BTreeMap<ProcessIndex, u64>,
 }
 
 impl PerformanceModel {
@@ -69,6 +71,7 @@ impl PerformanceModel {
             impairments: BTreeMap::new(),
             first_input_sender: ProcessIndex::MAX,
             queue_end_times: BTreeMap::new(),
+            sent_byte_counts: BTreeMap::new(),
         }
     }
 
@@ -125,6 +128,7 @@ impl PerformanceModel {
                     && byte_count >= MIN_LONG_MESSAGE_BYTE_COUNT),
             self.weigh_bytes(byte_count, is_bulk),
         );
+        *self.sent_byte_counts.entry(from).or_default() += byte_count as u64;
         let (mut delay, mut loss) = (self.round_trip / 2, self.loss);
         match self.impairments.get(&from) {
             Some(&Impairment::Delay(delay_ms)) => delay += Duration::from_millis(delay_ms),

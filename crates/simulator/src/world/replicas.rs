@@ -86,6 +86,12 @@ impl Clock for ReplicaEnvironment {
 }
 
 impl Network for ReplicaEnvironment {
+    fn count_sent_bytes(&self) -> u64 {
+        (self.0.conditions.lock().performance.as_ref())
+            .and_then(|model| model.sent_byte_counts.get(&self.1).copied())
+            .unwrap_or_default()
+    }
+
     fn call(
         &self,
         to: ReplicaIndex,
