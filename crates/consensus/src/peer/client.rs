@@ -139,12 +139,22 @@ impl Client {
     }
 
     /// Raft logs each failed request and repeats it at once, for as long as a replica is excluded.
-    async fn wait_for_readmission(&self) {
+    async fn wait_for_readmission(&self, request: &AppendEntriesRequest<Types>) {
         let config = &self.shared.config;
         let deadline = Instant::now() + config.get_disk_timeout();
-        while !self.shared.is_counted(self.target) && Instant::now() < deadline {
+        while !self.shared.is_counted(self.target)
+            && !self.is_delaying_purge(request)
+            && Instant::now() < deadline
+        {
             sleep(config.get_heartbeat_interval()).await;
         }
+    }
+
+    /// Raft purges no entry that a stream still has to send, so a slow follower would fill the
+    /// leader's log. Ending its stream makes Raft send a snapshot instead.
+    fn is_delaying_purge(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let retained_index = self.shared.retained_index.load(Ordering::Relaxed);
+        !request.entries.is_empty() && request.prev_log_id.next_index() < retained_index
     }
 
     /// A leader that can send but not receive falls silent, so that the others elect. It sends only
@@ -171,15 +181,10 @@ impl Client {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> RpcResult<AppendResult<Types>> {
-        self.wait_for_readmission().await;
+        self.wait_for_readmission(&request).await;
         self.wait_for_majority().await?;
-        // Raft purges no entry that a stream still has to send, so a slow follower would fill the
-        // leader's log. Ending its stream makes Raft send a snapshot instead.
-        let retained_index = self.shared.retained_index.load(Ordering::Relaxed);
-        if !request.entries.is_empty() && request.prev_log_id.next_index() < retained_index {
-            return Err(
-                NetworkError(format!("the follower is behind index {retained_index}")).into(),
-            );
+        if self.is_delaying_purge(&request) {
+            return Err(NetworkError("the follower is behind the retained log".into()).into());
         }
         let sent_at = Instant::now();
         let lateness = (self.shared.latencies.lock().due_samples).remove(&self.target);
