@@ -8,8 +8,13 @@ The leader told the cases apart by a saturation flag, a timer's lateness, a tole
 
 A bank is left out only for a delay of the whole collection time that no load can cause. Rows that wait for such a delay hold no capacity. Any other delay is a queue, which keeps its rows' capacity, and ends in 429.
 
-The leader cannot tell the two apart by itself: a link with 2.5 s of delay and a queue of 2.5 s deliver the same votes. So heartbeats, which pass no queue of calls, measure the agent's own delay.
-They can only do so while the agent has CPU time, which is why it reports the utilization of its threads, and takes the journal's work out of its wait for the disk.
+In a steady state, a link with 2.5 s of delay and a queue of 2.5 s deliver the same votes. But they start differently. A pause, a slow disk and a slow link each begin with a silence, and the agent is then
+never further behind than that silence was long. An agent with a queue falls behind *while it votes*. So an agent's own delay is its longest silence, as far as its heartbeats confirm it, and what it is further behind is a queue.
+
+**The first version trusted the heartbeats alone, and failed on separate machines.** With ten agents on a machine that had a third of its time, two runs had 382 and 3,617 incomplete verdicts, where 28eb9ef9 had none.
+The heartbeats can wait for the same CPU as the calls, and the agents did not report saturation. So the queue counted as the agent's own delay, its rows held no capacity, and it grew to 2 s.
+It had passed every test with a paused agent. With two agents at the lowest priority beside two busy loops, that version had 362 incomplete verdicts and 387 refusals in 2,251 checks, and the present one neither.
+`agent_that_falls_behind_while_it_votes_is_never_missing_whatever_its_heartbeats_show` has that case.
 
 | Option | Result |
 |---|---|
@@ -23,7 +28,7 @@ They can only do so while the agent has CPU time, which is why it reports the ut
 **A wrong guess.** We expected the stopped agent to need most of its 300 ms to catch up. It answered about 400 batches within 40 ms. The delay was in the leader: it held back all calls beyond 64, and sent up to 64 copies through a follower.
 
 **A test that passed by chance.** `each_row_ends_once_and_only_faulty_banks_fail_or_delay_it` failed for 11 of 3,000 seeds, none of them among its 300. A row kept its capacity while its agent answered *other* calls.
-Such a row is now suspended after 250 ms, and so are rows that wait for up to half of the banks. Two of the 3,000 seeds still delayed or refused another row then.
+Such a row is now suspended after 250 ms, and so are rows that wait for up to half of the banks. Two to five of the 3,000 seeds still failed in later versions, nearly all by a delay in the scheduler.
 
 ## Choosing between a bank's agents
 

@@ -8,10 +8,11 @@ use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 use bulwark_types::{book::BookRecord, hold_table::AgentEpochs, ids::BankId, time::Timestamp};
 
 use crate::{
+    backlog::Backlog,
     timing::{
-        DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_LIFETIME_MS, LATENCY_SAMPLE_COUNT,
-        MAX_OPEN_CALL_COUNT, MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS,
-        SILENCE_MS, USUAL_LATENCY_FACTOR,
+        DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, MAX_OPEN_CALL_COUNT,
+        MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS, SILENCE_MS,
+        USUAL_LATENCY_FACTOR,
     },
     view::{AgentStatus, BankView},
 };
@@ -89,10 +90,8 @@ pub(crate) struct Agent {
     follower_number: usize,
     /// Of the last relayed response.
     proven_route: Option<Route>,
-    /// Of the last vote on positions without `may_wait`.
-    latency_ms: u64,
-    /// The mean of such latencies, and the time of the last one.
-    mean_latency: Option<(f64, Timestamp)>,
+    /// Of the calls for positions without `may_wait`.
+    pub backlog: Backlog,
     /// When the call of the last such direct vote was sent.
     answered_call_time: Timestamp,
     /// The highest delay that the heartbeats have shown since the call of the last vote, and when.
@@ -151,24 +150,44 @@ impl Agent {
             || (self.answered_call_time > asked_at && now >= asked_at.add_ms(SILENCE_MS))
     }
 
-    /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten. Any other delay is
-    /// the agent's own: a pause, a slow disk or a slow link, which its heartbeats measure.
-    pub fn has_queue(&self, asked_at: Timestamp, now: Timestamp) -> bool {
-        let silence_ms = self.measure_silence_ms(now);
-        if self.status.is_saturated {
-            // Its heartbeats wait in the queue too. But no queue stops both them and the votes for longer than its length.
-            return silence_ms.min(self.status.delay_ms.into()) <= self.latency_ms;
-        }
+    /// Returns the part of the agent's latency that no load causes: a pause, a slow disk or a slow link. Both the
+    /// votes and the heartbeats must show it, since either can also wait for a CPU.
+    pub fn measure_own_delay_ms(&self, now: Timestamp) -> u64 {
         // The heartbeats' figure is up to two intervals old.
-        let explained_ms = self.peak_delay.0 * 5 / 4 + 2 * HEARTBEAT_INTERVAL_MS;
-        self.latency_ms > explained_ms
-            && silence_ms < self.latency_ms + DOWN_MS
-            && !self.has_skipped_call(asked_at)
+        let reported_ms = match self.peak_delay.0 {
+            0 => 0,
+            delay_ms => delay_ms + 2 * HEARTBEAT_INTERVAL_MS,
+        };
+        (self.backlog.own_delay_ms.max(self.measure_silence_ms(now))).min(reported_ms)
+    }
+
+    /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten.
+    pub fn has_queue(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+        let (length_ms, silence_ms) = (self.backlog.length_ms, self.measure_silence_ms(now));
+        if self.status.is_saturated {
+            // No queue stops both the heartbeats and the votes for longer than its length.
+            let latency_ms = self.backlog.mean_latency_ms.unwrap_or(0.0) as u64;
+            return silence_ms.min(self.status.delay_ms.into()) <= length_ms.max(latency_ms);
+        }
+        length_ms > self.measure_own_delay_ms(now) + SILENCE_MS
+            && silence_ms < length_ms + DOWN_MS
+            && !self.has_skipped_call(asked_at, now)
     }
 
     /// Returns whether the agent has answered a much later call than the one from `asked_at`, which no queue does.
-    fn has_skipped_call(&self, asked_at: Timestamp) -> bool {
-        self.answered_call_time > asked_at.add_ms(SILENCE_MS)
+    /// The votes of one burst can have any order.
+    fn has_skipped_call(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+        let is_in_burst = now < self.backlog.voted_at.add_ms(SILENCE_MS);
+        let margin_ms = SILENCE_MS.max(self.backlog.length_ms * u64::from(is_in_burst));
+        self.answered_call_time > asked_at.add_ms(margin_ms)
+    }
+
+    /// Returns whether the agent has kept voting since `asked_at`, and so may have yet to reach the call of that time.
+    /// One with a slow disk does too, but its heartbeats show that.
+    pub fn is_working_towards(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+        self.backlog.voted_at > asked_at
+            && !self.has_skipped_call(asked_at, now)
+            && self.peak_delay.0 < DOWN_MS
     }
 
     /// Returns how long the agent takes at least. One that has just contributed in less than its
@@ -203,8 +222,8 @@ impl Agent {
             false => asked_at,
         });
         // An agent that is catching up on its calls will reach this one before a copy.
-        let is_catching_up =
-            self.get_link(Path::Direct).responded_at > asked_at && !self.has_skipped_call(asked_at);
+        let is_catching_up = self.get_link(Path::Direct).responded_at > asked_at
+            && !self.has_skipped_call(asked_at, now);
         Some(match is_catching_up {
             true => silence_time,
             false => silence_time.min(last_hedge_time),
@@ -269,22 +288,14 @@ impl Agent {
         if self.peak_delay.1 < sent_at {
             self.peak_delay = (self.status.delay_ms.into(), now);
         }
-        self.latency_ms = now.get_ms_since(sent_at);
-        let sample = self.latency_ms as f64;
-        let mean = self.get_recent_latency_ms(now).unwrap_or(sample);
-        self.mean_latency = Some((mean + (sample - mean) / LATENCY_SAMPLE_COUNT, now));
-    }
-
-    /// Returns the mean latency, unless the agent has not voted for `LATENCY_LIFETIME_MS`.
-    fn get_recent_latency_ms(&self, now: Timestamp) -> Option<f64> {
-        let (latency_ms, time) = self.mean_latency?;
-        (now < time.add_ms(LATENCY_LIFETIME_MS)).then_some(latency_ms)
+        self.backlog.record_vote(sent_at, now);
     }
 
     /// Returns how long a sibling has before this agent is asked too. An agent that is itself slow is rarely asked,
     /// and one without recent votes is expected to take the `median_latency_ms` of all banks.
     pub fn get_hedge_delay_ms(&self, median_latency_ms: f64, now: Timestamp) -> u64 {
-        let latency_ms = (self.get_recent_latency_ms(now).unwrap_or(0.0)).max(median_latency_ms);
+        let latency_ms =
+            (self.backlog.get_recent_latency_ms(now).unwrap_or(0.0)).max(median_latency_ms);
         MIN_HEDGE_DELAY_MS + (HEDGE_LATENCY_FACTOR * latency_ms) as u64
     }
 
@@ -336,8 +347,10 @@ impl Bank {
 
     /// Returns that of the agent that has voted last.
     fn get_mean_latency_ms(&self) -> Option<f64> {
-        let latencies = self.agents.iter().filter_map(|agent| agent.mean_latency);
-        Some(latencies.max_by_key(|&(_, time)| time)?.0)
+        let backlogs = self.agents.iter().map(|agent| &agent.backlog);
+        backlogs
+            .max_by_key(|backlog| backlog.voted_at)?
+            .mean_latency_ms
     }
 }
 

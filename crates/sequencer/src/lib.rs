@@ -3,6 +3,7 @@
 //! [`Sequencer`] has no I/O and no clock. Its owner passes in ledger time, and carries out its [`Action`]s.
 
 mod agents;
+mod backlog;
 mod batch;
 mod groups;
 mod readiness;

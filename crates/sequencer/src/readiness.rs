@@ -275,7 +275,9 @@ impl OpenRow<'_> {
         let is_overload = |absence: &&Absence| {
             absence.failure.is_none_or(|failure| {
                 is_lateness(failure) || matches!(failure, RowFailure::Unavailable(_))
-            }) && (absence.is_busy || (absence.delay_ms == 0 && !had_whole_time))
+            }) && (absence.is_busy
+                || (absence.is_working && absence.delay_ms < self.row.get_collection_ms())
+                || (absence.delay_ms == 0 && !had_whole_time))
         };
         if absences.iter().any(is_overload) {
             return RowError::Overloaded(Refusal::Backlog);

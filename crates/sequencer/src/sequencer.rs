@@ -239,10 +239,15 @@ impl<K: Copy + Ord> Sequencer<K> {
             &mut self.context.banks.get_bank(call.agent.bank).agents[usize::from(call.agent.index)];
         let (latency_ms, mut has_recovered) = (now.get_ms_since(call.sent_at), false);
         match &vote {
-            None => agent.record_failure(call.route.get_path(), call.sent_at, now),
+            None => {
+                agent.record_failure(call.route.get_path(), call.sent_at, now);
+                if call.is_measured() {
+                    agent.backlog.end_call(call.sent_at);
+                }
+            }
             Some(vote) => {
                 has_recovered = agent.record_response(call.route, now);
-                if call.kind == InputKind::Positions && !call.may_wait {
+                if call.is_measured() {
                     agent.record_latency(call.route, call.sent_at, now);
                 }
                 if call.kind == InputKind::Positions

@@ -26,6 +26,13 @@ pub(crate) struct Call {
     pub sent_at: Timestamp,
 }
 
+impl Call {
+    /// Returns whether its latency shows the agent's backlog.
+    pub fn is_measured(&self) -> bool {
+        self.kind == InputKind::Positions && !self.may_wait
+    }
+}
+
 /// The state of a batch, as far as it decides whom to ask.
 pub(crate) struct CallConditions {
     /// The rows that still collect.
@@ -59,6 +66,8 @@ pub(crate) struct Absence<'a> {
     pub is_isolated: bool,
     /// Whether less load would bring an answer.
     pub is_busy: bool,
+    /// Whether an agent without an answer has kept voting on earlier calls.
+    pub is_working: bool,
     /// Whether each agent without an answer is late, unreachable or silent.
     pub is_stalled: bool,
     /// Whether each of them is unreachable.
@@ -92,9 +101,10 @@ impl Exchange {
         entry.map(|(_, failure)| failure)
     }
 
-    /// Returns for how long the agent has been asked without any vote.
-    fn measure_silence_ms(&self, now: Timestamp) -> u64 {
+    /// Returns for how long `agent` has been asked without any vote. That is 0 while it works on earlier calls.
+    fn measure_silence_ms(&self, agent: &Agent, now: Timestamp) -> u64 {
         (self.asked_at)
+            .filter(|&time| !agent.is_working_towards(time, now))
             .filter(|_| self.voted_at.is_none() && self.outdated_book_count == 0)
             .map_or(0, |asked_at| now.get_ms_since(asked_at))
     }
@@ -223,7 +233,7 @@ impl Source {
                     if path == Path::Relayed {
                         exchange.relayed_call = Some((route, now));
                     }
-                    calls.push(Call {
+                    let call = Call {
                         agent: AgentId {
                             bank: self.bank,
                             index: exchange.agent_index,
@@ -233,7 +243,11 @@ impl Source {
                         rows,
                         may_wait,
                         sent_at: now,
-                    });
+                    };
+                    if call.is_measured() {
+                        agent.backlog.start_call(now);
+                    }
+                    calls.push(call);
                 }
             }
             let Some(hedge_delay_ms) = hedge_delay_ms else {
@@ -357,6 +371,7 @@ impl Source {
             silence_ms: u64::MAX,
             is_isolated: true,
             is_busy: false,
+            is_working: false,
             is_stalled: true,
             is_unreachable: true,
         };
@@ -372,7 +387,7 @@ impl Source {
             if failure.is_none_or(is_lateness) {
                 absence.known_delay_ms = absence.known_delay_ms.min(exchange.known_delay_ms);
                 absence.delay_ms = absence.delay_ms.min(agent.status.delay_ms.into());
-                let silence_ms = exchange.measure_silence_ms(now);
+                let silence_ms = exchange.measure_silence_ms(agent, now);
                 absence.silence_ms =
                     (absence.silence_ms).min(silence_ms.max(agent.measure_silence_ms(now)));
                 absence.is_busy |= !agent.is_unreachable(now)
@@ -381,6 +396,9 @@ impl Source {
             }
             if failure.is_none() {
                 absence.has_all_answers = false;
+                absence.is_working |= exchange.voted_at.is_none()
+                    && exchange.outdated_book_count == 0
+                    && (exchange.asked_at).is_some_and(|time| agent.is_working_towards(time, now));
                 absence.has_outdated_book |= exchange.outdated_book_count > 0;
                 absence.is_stalled &= self.is_stalled(agent, now);
                 absence.is_unreachable &= agent.is_unreachable(now);
@@ -393,7 +411,7 @@ impl Source {
     fn is_stalled(&self, agent: &Agent, now: Timestamp) -> bool {
         let asked_at = self.exchanges[0].asked_at.unwrap_or(now);
         agent.is_unreachable(now)
-            || ((agent.is_late() || agent.is_silent(asked_at, now))
+            || ((agent.measure_own_delay_ms(now) >= SILENCE_MS || agent.is_silent(asked_at, now))
                 && !agent.has_queue(asked_at, now))
     }
 }

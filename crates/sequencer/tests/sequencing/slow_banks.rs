@@ -1,6 +1,6 @@
 //! Both sides of the rule for a slow bank: no load excludes it, and its own delay causes no refusal.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use bulwark_sequencer::{AgentStatus, RowError};
 
@@ -118,6 +118,35 @@ fn saturated_agent_whose_heartbeats_wait_in_its_queue_is_never_missing() {
     );
     let counts = run_load(world, 20, 10_000);
     assert_eq!(Vec::from_iter(counts.into_keys()), ["429", "complete"]);
+}
+
+/// From the second second on, the agent serves half of the offered rate, in steps of `step_ms`, each in reverse order.
+/// Its heartbeats wait as long as its calls, and show no saturation.
+#[test]
+fn agent_that_falls_behind_while_it_votes_is_never_missing_whatever_its_heartbeats_show() {
+    for step_ms in [1, 200, 600] {
+        let (mut world, idle_at_ms) = (World::new(1, 20), Rc::new(Cell::new(0)));
+        let status_idle_at_ms = idle_at_ms.clone();
+        world.script = Box::new(move |exchange| {
+            if exchange.asks_positions(LENDER) && exchange.time_ms >= 1000 {
+                let work_ms = 10 * exchange.header.rows.len() as u64;
+                idle_at_ms.set(idle_at_ms.get().max(exchange.time_ms) + work_ms);
+                let step_end_ms = idle_at_ms.get().next_multiple_of(step_ms);
+                let vote_ms = step_end_ms + (step_end_ms - idle_at_ms.get()) / 20;
+                exchange.latency_ms = Some(vote_ms - exchange.time_ms);
+            }
+        });
+        world.get_status = Box::new(move |agent, time_ms| match agent.bank {
+            LENDER => build_status(status_idle_at_ms.get().saturating_sub(time_ms)),
+            _ => AgentStatus::default(),
+        });
+        let counts = run_load(world, 5, 15_000);
+        assert_eq!(
+            Vec::from_iter(counts.keys()),
+            [&"429", &"complete"],
+            "step_ms is {step_ms}: {counts:?}"
+        );
+    }
 }
 
 #[test]
