@@ -39,17 +39,15 @@ impl BorrowerHasher {
     /// Returns the audit line of a contribution. An ID without a canonical form is hashed as it is.
     pub fn build_audit_row(&self, submitter: BankId, job_id: JobId, borrower_id: &str) -> AuditRow {
         let canonical_id = canonicalize_id(borrower_id).unwrap_or(borrower_id.into());
-        let derive_key_digests = |_, key_text: &str| {
+        let derive_key_digests = |key_text: &str| {
             let reduced_text = reduce_key_text(key_text);
             (
                 (key_text != canonical_id).then(|| self.derive_digest(key_text)),
                 (*reduced_text != key_text).then(|| self.derive_digest(&reduced_text)),
             )
         };
-        let (search_digest, reduced_digest) = (self
-            .schemes
-            .parse_cell_with(borrower_id, derive_key_digests))
-        .unwrap_or_default();
+        let (search_digest, reduced_digest) =
+            (self.schemes.read_key_text(borrower_id, derive_key_digests)).unwrap_or_default();
         AuditRow {
             submitter,
             job_id,
@@ -73,8 +71,8 @@ impl BorrowerHasher {
             [
                 canonicalize_id(text).map(|text| derive_digest(&text)),
                 Ok(derive_digest(text)),
-                schemes.parse_cell_with(text, |_, text| derive_digest(text)),
-                IdSchemes::default().parse_cell_with(text, |_, text| derive_digest(text)),
+                schemes.read_key_text(text, derive_digest),
+                IdSchemes::default().read_key_text(text, derive_digest),
             ]
         };
         std::iter::once(borrower_id)

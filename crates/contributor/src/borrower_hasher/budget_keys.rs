@@ -95,7 +95,7 @@ fn list_inherited_texts(key_text: &str, spellings: &[Text], schemes: &IdSchemes)
         spellings.iter().for_each(|spelling| add_text(spelling));
     }
     for spelling in spellings {
-        (IdSchemes::default().parse_cell_with(spelling, |_, text| add_text(text))).ok();
+        (IdSchemes::default().read_key_text(spelling, &mut add_text)).ok();
         // Release 1cbca2c kept thousands separators.
         if let Ok(text) = canonicalize_id(spelling).and_then(|text| build_free_form_key_text(&text))
         {

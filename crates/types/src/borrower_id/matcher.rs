@@ -185,12 +185,22 @@ impl Matcher {
 
     /// Returns the mask that `text` matches, and replaces `key_text`.
     fn find_mask(&self, text: &str, key_text: &mut IdText) -> Option<(&Scheme, &Mask)> {
+        self.convert_text(text, |scheme| &scheme.templates[0].1, key_text)
+    }
+
+    /// Returns the mask that `text` matches, and replaces `output` with its spelling in the template from `get_target`.
+    fn convert_text(
+        &self,
+        text: &str,
+        get_target: impl Fn(&Scheme) -> &Template,
+        output: &mut IdText,
+    ) -> Option<(&Scheme, &Mask)> {
         let masks = self.masks.get(text.chars().count())?;
         (masks
             .iter()
             .map(|mask| (&self.schemes[mask.scheme_index], mask)))
         .find(|(scheme, mask)| {
-            convert_spelling(text, scheme, mask, &scheme.templates[0].1, key_text).is_some()
+            convert_spelling(text, scheme, mask, get_target(scheme), output).is_some()
         })
     }
 
@@ -217,10 +227,8 @@ impl Matcher {
     /// Returns `key_text` without its literals.
     pub fn extract_fields(&self, key_text: &str) -> String {
         let mut fields = IdText::new();
-        if let Some((scheme, mask)) = self.find_mask(key_text, &mut fields) {
-            convert_spelling(key_text, scheme, mask, &scheme.fields, &mut fields);
-        }
-        fields.to_string()
+        self.convert_text(key_text, |scheme| &scheme.fields, &mut fields);
+        fields.as_str().to_owned()
     }
 
     /// Lists the spelling of `text` in each template of its scheme, in lowercase, from the key text. Then
@@ -230,9 +238,10 @@ impl Matcher {
         let Some((scheme, mask)) = self.find_mask(text, &mut buffer) else {
             return Vec::new();
         };
-        let mut spellings = Vec::from_iter(scheme.templates.iter().map(|(_, template)| {
+        let mut spellings = vec![buffer.as_str().to_owned()];
+        spellings.extend(scheme.templates[1..].iter().map(|(_, template)| {
             convert_spelling(text, scheme, mask, template, &mut buffer);
-            buffer.to_string()
+            buffer.as_str().to_owned()
         }));
         let mut index = 0;
         while let Some(spelling) = spellings

@@ -88,10 +88,11 @@ impl IdSchemes {
     /// Lists the other borrowers whose IDs a numeric type can make of `id`, by dropping leading zeros or by
     /// rounding.
     pub fn list_numeric_aliases(&self, id: &str) -> Vec<BorrowerKey> {
-        let list_aliases = |key, digits: &str| {
+        let list_aliases = |digits: &str, distinct_text: &str| {
             if !is_digits(digits) {
                 return Vec::new();
             }
+            let key = BorrowerKey::new(digits, distinct_text);
             let significant = digits.trim_start_matches('0');
             let zeros = &digits[..digits.len() - significant.len()];
             let mut numbers = Zeroizing::new(list_rounded_numbers(significant));
@@ -106,7 +107,7 @@ impl IdSchemes {
                 .filter_map(|cell| self.parse_cell(&cell).ok().filter(|&alias| alias != key))
                 .collect()
         };
-        self.parse_cell_with(id, list_aliases).unwrap_or_default()
+        self.read_texts(id, list_aliases).unwrap_or_default()
     }
 
     fn get_declarations(&self) -> Option<&Declarations> {
@@ -144,7 +145,8 @@ impl IdSchemes {
                 Some(matcher) => matcher.extract_fields(key_text),
                 None => key_text.to_owned(),
             },
-            is_exact: self.matches_exactly(submitted),
+            is_exact: (self.is_declared() && submitted == key_text)
+                || self.matches_exactly(submitted),
         })
     }
 
@@ -177,19 +179,38 @@ impl IdSchemes {
         text: &str,
         build_result: impl FnOnce(BorrowerKey, &str) -> T,
     ) -> Result<T, BorrowerIdError> {
+        self.read_texts(text, |key_text, distinct_text| {
+            build_result(BorrowerKey::new(key_text, distinct_text), key_text)
+        })
+    }
+
+    /// Like [`Self::parse_cell_with`], without the hash of the key.
+    pub fn read_key_text<T>(
+        &self,
+        text: &str,
+        build_result: impl FnOnce(&str) -> T,
+    ) -> Result<T, BorrowerIdError> {
+        self.read_texts(text, |key_text, _| build_result(key_text))
+    }
+
+    /// Calls `build_result` with the arguments of [`BorrowerKey::new`].
+    fn read_texts<T>(
+        &self,
+        text: &str,
+        build_result: impl FnOnce(&str, &str) -> T,
+    ) -> Result<T, BorrowerIdError> {
         let mut key_text = IdText::new();
-        let key = match self.get_matcher() {
+        Ok(match self.get_matcher() {
             Some(matcher) => {
                 read_id(matcher, text, &mut key_text)?;
-                BorrowerKey::new(&key_text, &key_text)
+                build_result(&key_text, &key_text)
             }
             None => {
                 let canonical = canonicalize_free_form(text)?;
                 build_free_form_key(&canonical, &mut key_text)?;
-                BorrowerKey::new(&key_text, &canonical)
+                build_result(&key_text, &canonical)
             }
-        };
-        Ok(build_result(key, &key_text))
+        })
     }
 
     /// Lists the spellings of `id` in each template of its scheme, from the key text, except those with
