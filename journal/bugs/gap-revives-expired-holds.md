@@ -23,6 +23,8 @@ A state `Expired` in each claim was rejected: it is removed a minute later, and 
 
 **Tests.** `holds/expiries.rs`. Its six passing tests failed with the stored clocks, the retired clocks and the new test of a funding disabled. On processes, a restore of the shard with a restart of every agent gave 200 for the funding before the fix, and 404 after it.
 
+**A regression**, found by a model tester: after a stop, an overdue claim blocked the funding of a smaller renewal. It is now left to expire. Test: `smaller_renewal_is_funded_while_a_gap_extends_the_first_claim`.
+
 **Open.** A hold still counts again if no file has its expiry. No process can tell that gap from a step of the clocks, in which the hold must count. Storing the clock ahead of time would cover a crash, and end holds early.
 
 **Cost.** Holds end late while an agent is cut from their shard, until it is reachable again. A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.

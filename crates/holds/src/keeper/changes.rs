@@ -97,6 +97,26 @@ fn is_claim_fundable(
 }
 
 impl State {
+    /// Lists the active claims of `hold_id` that a funding concerns. Beside a renewal, a larger claim that is past its
+    /// `expires_at` is left to expire.
+    fn list_claims_to_fund(&mut self, host: &impl Host, hold_id: &str) -> Vec<Arc<Claim>> {
+        let mut claims = self.list_active_claims(host, hold_id);
+        let clocks = self.read_expiry_clocks(host);
+        let current_claims = Vec::from_iter(
+            claims
+                .iter()
+                .filter(|claim| {
+                    let time = clocks.get_latest_time(claim, |shard| host.get_ledger_time(shard));
+                    time <= claim.expires_at || claim.get_funding().is_some()
+                })
+                .cloned(),
+        );
+        if !current_claims.is_empty() {
+            claims.retain(|claim| current_claims.iter().any(|other| other.covers_claim(claim)));
+        }
+        claims
+    }
+
     /// Returns whether the first step of a funding can cover the active `claims` of a hold in time.
     fn can_fund_claims(&mut self, host: &impl Host, claims: &[Arc<Claim>]) -> bool {
         let clocks = self.read_expiry_clocks(host);
@@ -114,14 +134,14 @@ impl State {
         revision: Option<&str>,
         extended_claims: &[Arc<Claim>],
     ) -> Decision {
-        let claims = self.list_active_claims(host, hold_id);
+        let claims = self.list_claims_to_fund(host, hold_id);
         let former_funding = claims.iter().filter_map(|claim| claim.get_funding()).max();
         let loan_id =
             (loan_id.or(former_funding.map(|funding| &*funding.loan_id))).unwrap_or(hold_id);
         let has_loan_id =
             |claim: &Claim| (claim.get_funding()).is_some_and(|funding| funding.loan_id == loan_id);
         if !claims.iter().all(|claim| has_loan_id(claim)) {
-            check_revision(&claims, revision)?;
+            check_revision(&self.list_active_claims(host, hold_id), revision)?;
         }
         let (clocks, generation) = (
             self.read_expiry_clocks(host),
@@ -288,7 +308,7 @@ impl HoldKeeper {
         loop {
             let claims = {
                 let state = &mut *self.state.lock();
-                let claims = state.list_active_claims(host, hold_id);
+                let claims = state.list_claims_to_fund(host, hold_id);
                 if state.can_fund_claims(host, &claims) {
                     return;
                 }

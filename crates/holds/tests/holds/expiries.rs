@@ -145,3 +145,20 @@ fn hold_from_before_a_step_of_the_clocks_can_be_funded_once_those_are_corrected(
         assert_eq!(process.fund_hold(None, None).await, Ok(700));
     })
 }
+
+#[test]
+fn smaller_renewal_is_funded_while_a_gap_extends_the_first_claim() {
+    run_world(0, 1, 1, async |world| {
+        place_hold(world).await;
+        let process = world.get_process(0);
+        process.run_check(build_request("h-1", 500), Approved).await;
+        world.step_clocks(2 * TTL_MS);
+        let hold = process.keeper.get_hold(&process, "h-1").await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(process.fund_hold(None, Some(&hold.revision)).await, Ok(500));
+        }
+        assert_eq!(process.count_cents(0).await, Some(700));
+        sleep_ms(TTL_MS).await;
+        assert_eq!(process.count_cents(0).await, Some(500));
+    })
+}

@@ -119,8 +119,8 @@ impl BranchSamples {
         for (index, branch) in layout.branches.iter().enumerate() {
             let name = &branch.table_name;
             let table_means = *stated_means.get(name).unwrap_or(&context.expected_means);
-            let has_part_means =
-                (branch.parts.iter()).any(|part| stated_means.contains_key(&part.name));
+            let has_part_means = (branch.parts.iter())
+                .any(|part| part.name != *name && stated_means.contains_key(&part.name));
             if matches!(table_means, ExpectedMeans::Unchecked {}) && !has_part_means {
                 branches.push(PartSamples::default());
                 continue;
@@ -150,7 +150,7 @@ impl BranchSamples {
             });
             let advice = || {
                 format!(
-                    "cannot tell the UNION branches of {name} apart; let the agent's role read all columns that the views read"
+                    "cannot tell the UNION branches of {name} apart from others; if a privilege is missing, let the agent's role read all columns that the views read"
                 )
             };
             let mut samples = match read_samples(connection, book, part_queries)
@@ -169,7 +169,7 @@ impl BranchSamples {
             };
             // A lookup of a loan's part cannot use the inlined views, so it would need a scan.
             let gets_new_loans = byte_count <= MAX_SAMPLE_BYTE_COUNT
-                && (samples.is_empty() || strategy != Some(ReadStrategy::Inlined));
+                && (samples.len() <= 1 || strategy != Some(ReadStrategy::Inlined));
             if samples.is_empty() {
                 let query = match strategy {
                     Some(_) => format!("SELECT {schema}.sample_branch({index}, {percentage})"),

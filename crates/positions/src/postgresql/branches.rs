@@ -24,13 +24,13 @@ pub struct Branch {
     pub expression: String,
     pub table_oid: u32,
     quoted_table_name: String,
-    /// Empty unless several operands of a `UNION` share this branch.
+    /// The operands of a `UNION` that share this branch, unless their text is unknown or they are too many.
     pub parts: Vec<Part>,
 }
 
 /// One of the operands that share a [`Branch`].
 pub struct Part {
-    /// The table's name, `#`, and the operand's position among those of that table, from 1.
+    /// The table's name, `#`, and the operand's position among those of that table, from 1. A sole part has the table's name.
     pub name: String,
     /// The relation without the rows of other operands.
     pub subquery: String,
@@ -64,7 +64,8 @@ impl Branch {
                 paths.push((*count, &term.union_operands));
             }
         }
-        let is_divided = |path_count| (2..=MAX_PART_COUNT).contains(&path_count);
+        let min_path_count = 1 + usize::from(origin.0.len() > MAX_PART_COUNT);
+        let is_divided = |path_count| (min_path_count..=MAX_PART_COUNT).contains(&path_count);
         let mut views = Vec::new();
         if branches.values().any(|(_, paths)| is_divided(paths.len())) {
             let objects = (dependencies.iter())
@@ -75,7 +76,10 @@ impl Branch {
         let branches = (branches.into_iter()).map(|((table_name, expression), (table, paths))| {
             let build_part = |&(number, operands)| {
                 Some(Part {
-                    name: format!("{table_name}#{number}"),
+                    name: match paths.len() {
+                        1 => table_name.clone(),
+                        _ => format!("{table_name}#{number}"),
+                    },
                     subquery: (views.format_branch(&relation.name, operands))
                         .filter(|text| !text.contains(DOLLAR_QUOTE))?,
                 })

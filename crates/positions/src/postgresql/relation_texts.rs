@@ -19,7 +19,7 @@ pub const TOKEN_PATTERN: &str =
 pub struct RelationText {
     pub oid: u32,
     pub qualified_name: String,
-    name: String,
+    pub name: String,
     /// `None` for a table.
     pub query: Option<String>,
 }

@@ -81,6 +81,17 @@ impl UnionViews {
             let operand = format!(" SELECT * FROM ({operand}) AS omitted WHERE false ");
             query.replace_range(range, &operand);
         }
+        // Two `WITH` queries cannot have one name, so the server reads such a view itself if it is unchanged.
+        let is_ambiguous = |view: &RelationText| {
+            (self.views.iter()).any(|other| other.name == view.name && other.oid != view.oid)
+        };
+        let mut originals = self.views.iter();
+        views.retain(|view| {
+            originals
+                .next()
+                .is_some_and(|original| original.query != view.query)
+                || !is_ambiguous(view)
+        });
         Some(format_subquery(&views, relation_name, |_| String::new()))
     }
 }

@@ -228,3 +228,57 @@ fn wrong_unit_in_a_branch_of_a_table_that_the_role_cannot_read_is_refused() {
         .expect_err("SOURCE11: a branch with a wrong unit is accepted");
     assert_contains(&error, WRONG_PART_UNIT);
 }
+
+/// Runs `statements`, and returns the result of `check-database` for a followed relation with `rows`.
+fn check_rows(statements: &str, rows: &str) -> Result<String, String> {
+    let server = start_united_server(100);
+    server.run_sql(&format!(
+        "{statements}; {}",
+        define_views(&format!("({rows}) l"))
+    ));
+    server.install_change_log(MEANS).unwrap();
+    server.check_database(MEANS)
+}
+
+#[test]
+fn rows_that_a_branch_omits_do_not_count_for_its_mean() {
+    let statements = "INSERT INTO cards TABLE loans; INSERT INTO cards SELECT id, '300000003', 4000, 40 FROM generate_series(101, 110) AS id";
+    let result = check_rows(
+        statements,
+        "TABLE loans UNION ALL SELECT * FROM cards WHERE id > 100",
+    );
+    assert_contains(&result.unwrap_err(), WRONG_UNIT);
+}
+
+#[test]
+fn branches_of_views_with_equal_names_have_their_own_means() {
+    let (large, small) = PRODUCTS.split_once(" UNION ALL ").unwrap();
+    let statements = format!(
+        "CREATE SCHEMA a; CREATE SCHEMA b; CREATE VIEW a.v AS {large}; CREATE VIEW b.v (id, borrower, balance, payment) AS {small}"
+    );
+    let result = check_rows(&statements, "TABLE a.v UNION ALL TABLE b.v");
+    assert_contains(&result.unwrap_err(), WRONG_PART_UNIT);
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: a joined branch with a wrong unit is accepted")]
+fn wrong_unit_in_a_union_that_supplies_no_loan_id_is_refused() {
+    let rows = format!(
+        "SELECT loans.id, u.borrower, u.balance, u.payment FROM loans JOIN ({PRODUCTS}) u ON u.id = loans.id"
+    );
+    let error = check_rows("SELECT", &rows)
+        .expect_err("SOURCE11: a joined branch with a wrong unit is accepted");
+    assert_contains(&error, "may have another unit");
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: an unsampled branch with a wrong unit is accepted")]
+fn wrong_unit_in_a_small_branch_of_a_large_table_is_refused() {
+    // Each row takes a page, and the sample has a sixth of the pages.
+    let statements = "ALTER TABLE loans ADD filler text; ALTER TABLE loans ALTER filler SET STORAGE PLAIN; DELETE FROM loans;
+        INSERT INTO loans SELECT id, '200000001', 400000, 4000, repeat('x', 5000) FROM generate_series(1, 6000) AS id";
+    let rows = PRODUCTS.replace('*', "id, borrower, balance, payment");
+    let error = check_rows(statements, &rows)
+        .expect_err("SOURCE11: an unsampled branch with a wrong unit is accepted");
+    assert_contains(&error, WRONG_PART_UNIT);
+}
