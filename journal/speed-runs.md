@@ -43,3 +43,7 @@ The same layout, with AVX-512. One run each of 4f29ca77, without link-time optim
 
 **The incomplete verdicts were a regression that no run on one machine had shown.** The throttled machine had 28 runnable threads, but no single agent looked busy. So the new rule took its queue for latency, and the window let it grow to 2 s.
 The series took 24 core-hours.
+
+## Third series: one shard
+
+**Question.** Does the scheduler without load states start, recover and bound its queue on separate machines, as it does in its model? Three earlier ones did not. And does a throttled machine still cause incomplete verdicts?
