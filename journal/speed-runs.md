@@ -47,3 +47,17 @@ The series took 24 core-hours.
 ## Third series: one shard
 
 **Question.** Does the scheduler without load states start, recover and bound its queue on separate machines, as it does in its model? Three earlier ones did not. And does a throttled machine still cause incomplete verdicts?
+
+The same layout, with AVX-512, and with much time withheld from single machines. One run each. The candidate merged all work in progress, with the first version of the new scheduler.
+
+| Load | 28eb9ef9 | Candidate |
+|---|---|---|
+| 4,000/s offered, one agent machine held to a third | 1,148/s; none late, expired or incomplete | 1,084/s; 70 late or expired, 5 incomplete |
+| 5,000/s offered, with 64% of one agent machine's time withheld by its hypervisor | | 1,331/s; 583 late or expired, 170 incomplete |
+| 500/s at 20 ms, with one and two agents for each bank | | All on time from a cold start; p50 327 and 369 ms, on a starved leader |
+| 500/s with two agents and a throttled machine, and all connections dropped | | **Nothing admitted in the remaining 13 s** |
+
+- **The candidate was worse than the release beside a starved machine.** Its window jumped to 4,500 to 6,700 rows at 1,300 checks/s, and the last vote's p90 was 1.8 s.
+- **The dropped connections started a storm of handshakes.** Each machine with 20 agents counted over 2,000 that failed.
+
+The series took 19 core-hours.
