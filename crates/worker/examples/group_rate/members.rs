@@ -65,7 +65,7 @@ impl Member {
             inbox,
             readiness: readiness.clone(),
             shutdown: Default::default(),
-            api_runtimes: vec![tokio::runtime::Handle::current()],
+            api_runtimes: vec![runtime.handle().clone()],
         };
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new()
