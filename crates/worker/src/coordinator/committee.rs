@@ -11,11 +11,11 @@ use bulwark_types::{
 };
 
 use super::{
+    assessment::Assessment,
     epoch::RunningEpoch,
     guests::{Guests, Search},
     pacer::Pacer,
     slow_members::SlowMembers,
-    stock::Assessment,
 };
 use crate::{
     MemberSet,

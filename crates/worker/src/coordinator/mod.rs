@@ -1,5 +1,6 @@
 //! The coordinator of one term: it polls leases, plans their evaluation and reports to the ledger.
 
+mod assessment;
 mod batch_leases;
 mod batch_run;
 mod committee;

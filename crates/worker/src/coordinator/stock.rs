@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use bulwark_messages::ledger_api::{GroupRecord, MAX_OFFER_RANGE_COUNT};
 use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId, job::BlockRange};
 
-use super::committee::Committee;
+use super::{assessment::Assessment, committee::Committee};
 use crate::{MemberSet, context::Context, liveness::Liveness, message::Holding};
 
 /// Stock with this many live holders survives one more dropout. More holders rank no higher, so
@@ -33,27 +33,6 @@ struct Remainder {
 impl Remainder {
     fn count_blocks(&self) -> u64 {
         self.range.end.saturating_sub(self.range.start)
-    }
-}
-
-/// The result of one assessment.
-#[derive(Default)]
-pub(super) struct Assessment {
-    /// The ranges to offer, the preferred one first.
-    pub(super) ranges: Vec<BlockRange>,
-    /// The blocks that the pool lacks.
-    pub(super) missing_block_count: u64,
-    /// The epochs that are not offered, since a lease has needed a member that they lack.
-    pub(super) suspended_epochs: Vec<EpochId>,
-    /// Whether one more dropout would leave most of a pool, or all the stock that there is.
-    pub(super) is_redundant: bool,
-}
-
-impl Assessment {
-    pub(super) fn count_blocks(&self) -> u64 {
-        (self.ranges.iter())
-            .map(|range| range.end - range.start)
-            .sum()
     }
 }
 
