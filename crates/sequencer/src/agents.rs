@@ -120,9 +120,10 @@ impl Agent {
             .map_or(0, |(first_time, _)| now.get_ms_since(first_time))
     }
 
-    /// Returns whether the heartbeats or the calls show a fault of the agent.
+    /// Returns whether the agent has a delay that no overload explains. A starved host can hold back all its votes
+    /// for seconds, in its journal or by retransmissions.
     pub fn has_fault(&self, now: Timestamp) -> bool {
-        self.is_late() || self.measure_silence_ms(now) >= DOWN_MS
+        self.get_known_delay_ms(now) >= 2 * DOWN_MS
     }
 
     fn set_status(&mut self, status: AgentStatus, now: Timestamp) {
@@ -176,7 +177,7 @@ impl Agent {
 
     /// Returns whether the agent has answered a much later call than the one from `asked_at`, which no queue does.
     /// The votes of one burst can have any order.
-    fn has_skipped_call(&self, asked_at: Timestamp, now: Timestamp) -> bool {
+    pub fn has_skipped_call(&self, asked_at: Timestamp, now: Timestamp) -> bool {
         let is_in_burst = now < self.backlog.voted_at.add_ms(SILENCE_MS);
         let margin_ms = SILENCE_MS.max(self.backlog.length_ms * u64::from(is_in_burst));
         self.answered_call_time > asked_at.add_ms(margin_ms)

@@ -400,7 +400,10 @@ impl Source {
                     && exchange.outdated_book_count == 0
                     && (exchange.asked_at).is_some_and(|time| agent.is_working_towards(time, now));
                 absence.has_outdated_book |= exchange.outdated_book_count > 0;
-                absence.is_stalled &= self.is_stalled(agent, now);
+                let is_delayed_by_load = is_overload_cause(agent)
+                    && !(agent.is_late() || agent.is_unreachable(now))
+                    && !agent.has_skipped_call(exchange.asked_at.unwrap_or(now), now);
+                absence.is_stalled &= self.is_stalled(agent, now) && !is_delayed_by_load;
                 absence.is_unreachable &= agent.is_unreachable(now);
             }
         }

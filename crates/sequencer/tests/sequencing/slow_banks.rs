@@ -149,6 +149,18 @@ fn agent_that_falls_behind_while_it_votes_is_never_missing_whatever_its_heartbea
     }
 }
 
+/// A pause of the leader counts as an overload.
+#[test]
+fn short_silence_is_no_outage_while_the_shard_is_overloaded() {
+    let mut world = build_slow_world(|_| 3000, build_status);
+    let key = world.submit_check();
+    world.run_until(1000);
+    world.time_ms = 2000;
+    world.run_until_answered();
+    let result = &world.answers[&key].result;
+    assert!(matches!(result, Err(RowError::Overloaded(_))), "{result:?}");
+}
+
 #[test]
 fn saturated_agent_that_is_paused_fails_no_check() {
     let world = build_slow_world(
