@@ -132,6 +132,7 @@ impl Agent {
             self.unanswered_call_times = None;
         }
         self.status = status;
+        self.backlog.own_delay_ms = self.backlog.own_delay_ms.min(self.get_max_own_delay_ms());
     }
 
     pub fn is_unreachable(&self, now: Timestamp) -> bool {
@@ -154,12 +155,13 @@ impl Agent {
     /// Returns the part of the agent's latency that no load causes: a pause, a slow disk or a slow link. Both the
     /// votes and the heartbeats must show it, since either can also wait for a CPU.
     pub fn measure_own_delay_ms(&self, now: Timestamp) -> u64 {
-        // The heartbeats' figure is up to two intervals old.
-        let reported_ms = match self.peak_delay.0 {
-            0 => 0,
-            delay_ms => delay_ms + 2 * HEARTBEAT_INTERVAL_MS,
-        };
-        (self.backlog.own_delay_ms.max(self.measure_silence_ms(now))).min(reported_ms)
+        (self.backlog.own_delay_ms.max(self.measure_silence_ms(now)))
+            .min(self.get_max_own_delay_ms())
+    }
+
+    /// Returns what the heartbeats allow for, whose figure is up to two intervals old.
+    fn get_max_own_delay_ms(&self) -> u64 {
+        u64::from(self.is_late()) * (u64::from(self.status.delay_ms) + 2 * HEARTBEAT_INTERVAL_MS)
     }
 
     /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten.
