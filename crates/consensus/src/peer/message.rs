@@ -19,6 +19,8 @@ use crate::{Config, Identity, Membership, NetworkError, ReplicaIndex};
 
 /// Not 0, with which the application's own peer requests start.
 const MESSAGE_TAG: u8 = 2;
+/// The highest `byte_count` of a [`TransferTest`].
+pub(super) const MAX_TEST_BYTES: u32 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {

@@ -7,13 +7,12 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::client::call_peer;
-use super::message::{Request, TransferTest};
+use super::message::{MAX_TEST_BYTES, Request, TransferTest};
 use crate::shared::Shared;
 use crate::slow_leader::LATENCY_WINDOW;
 use crate::{NetworkError, ReplicaIndex};
 
 const CHUNK_BYTES: u32 = 1 << 20;
-pub(super) const MAX_TEST_BYTES: u32 = 16 * CHUNK_BYTES;
 /// The first transfer may only open the congestion window of an idle connection.
 const TRANSFER_COUNT: u32 = 2;
 

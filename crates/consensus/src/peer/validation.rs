@@ -6,8 +6,7 @@ use std::time::Duration;
 use openraft::raft::AppendEntriesRequest;
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::message::{AppendReply, Report, Request, SnapshotReply, VoteReply};
-use super::transfer_test::MAX_TEST_BYTES;
+use super::message::{AppendReply, MAX_TEST_BYTES, Report, Request, SnapshotReply, VoteReply};
 use crate::storage::Log;
 use crate::types::{Ballot, LogId, Snapshot, Types, Vote};
 use crate::{Config, ReplicaIndex};
