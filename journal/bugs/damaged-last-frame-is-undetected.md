@@ -13,4 +13,4 @@ The first fix synced the head after every frame. That put two syncs in series be
 
 **Test.** `test_damage_to_the_last_answered_frame_loses_no_line_after_a_power_loss` drops every unsynced write. `power_loss_and_damage_to_the_last_answered_frame_lose_nothing` also tears the next write.
 
-**Cost.** Segment format 2, 260 KiB for each segment, and each frame is written twice. A fault that destroys both copies and leaves the rest of the file is found only by the head, which a power loss can set back by 500 ms.
+**Cost.** Segment format 2, up to 260 KiB for each segment, and each frame is written twice. A fault that destroys both copies and leaves the rest of the file is found only by the head, which a power loss can set back by 500 ms.

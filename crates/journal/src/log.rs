@@ -248,8 +248,19 @@ impl LogWriter {
                 .set_len(0)
                 .with_path(&self.data_directory.join(HEAD_FILE))?;
         }
-        end.unsealed
-            .map_or(Ok(()), |mut segment| segment.seal_tail())
+        let Some(mut segment) = end.unsealed else {
+            return Ok(());
+        };
+        match segment.seal_tail() {
+            // A write to a part of an unreadable block fails too. Without its end mark, the segment reads as damaged.
+            Err(JournalError::Io { path, error })
+                if is_unreadable_data(&error) && segment.read_error_count.get() > 0 =>
+            {
+                tracing::error!(path = %path.display(), %error, "cannot close a damaged segment");
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     /// Returns the position after the last synced frame.

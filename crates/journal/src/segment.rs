@@ -10,6 +10,7 @@
 //! the index too. The frames' salt is random, so that no request can contain a valid frame.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
@@ -19,8 +20,8 @@ use std::{
 };
 
 use bulwark_storage::{
-    FRAME_HEADER_BYTES, FileFormat, ReadError, encode_frame, read_frame_length,
-    replace_private_file, split_frame, write_frame_header,
+    FRAME_HEADER_BYTES, FileFormat, ReadError, encode_frame, is_unreadable_data, read_frame_length,
+    replace_shared_file, split_frame, write_frame_header,
 };
 use itertools::Itertools;
 
@@ -115,6 +116,8 @@ pub struct Segment {
     slot_offsets: Vec<u64>,
     /// The length that this writer has given the file.
     allocated_length: u64,
+    /// How many reads of a block have failed.
+    pub read_error_count: Cell<u64>,
 }
 
 impl Segment {
@@ -122,9 +125,11 @@ impl Segment {
         let path = directory.join(format!("{number:010}-{date}.{OPEN_EXTENSION}"));
         let salt: u32 = rand::random();
         let header = FORMAT.encode(&(number.to_le_bytes(), salt.to_le_bytes()));
-        let mut content = header.repeat(2);
-        content.resize(FIRST_FRAME_OFFSET as usize, 0);
-        replace_private_file(&path, &content).with_path(&path)?;
+        let write_content = |file: &mut File| {
+            file.write_all_at(&header.repeat(2), 0)?;
+            file.set_len(FIRST_FRAME_OFFSET)
+        };
+        replace_shared_file(&path, write_content).with_path(&path)?;
         Ok(Self {
             file: Arc::new((File::options().read(true).write(true).open(&path)).with_path(&path)?),
             path,
@@ -135,6 +140,7 @@ impl Segment {
             },
             slot_offsets: SLOT_OFFSETS.into(),
             allocated_length: FIRST_FRAME_OFFSET,
+            read_error_count: Cell::new(0),
         })
     }
 
@@ -154,6 +160,7 @@ impl Segment {
             position: Position::default(),
             slot_offsets: Vec::new(),
             allocated_length: 0,
+            read_error_count: Cell::new(0),
         };
         for header in (segment.read_bytes(0, HEADER_BYTES as usize)?).chunks(HEADER_COPY_BYTES) {
             let (result, first_offset, slot_offsets) = match FORMAT.decode(path, header) {
@@ -187,13 +194,30 @@ impl Segment {
         Ok(self.file.metadata().with_path(&self.path)?.len())
     }
 
+    /// Like `read_at`, but an unreadable block reads as invalid bytes, and so counts as any other damage.
+    fn read_part(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let block_length = buffer
+            .len()
+            .min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize);
+        match self.file.read_at(buffer, offset) {
+            Err(error) if !is_unreadable_data(&error) => Err(error),
+            Err(_) if block_length < buffer.len() => {
+                self.read_part(&mut buffer[..block_length], offset)
+            }
+            Err(_) => {
+                self.read_error_count.update(|count| count + 1);
+                buffer.fill(0xff);
+                Ok(buffer.len())
+            }
+            count => count,
+        }
+    }
+
     /// Returns fewer than `length` bytes only at the end of the file.
     fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
         let (mut bytes, mut count) = (vec![0; length], 0);
         while count < length {
-            let result = self
-                .file
-                .read_at(&mut bytes[count..], offset + count as u64);
+            let result = self.read_part(&mut bytes[count..], offset + count as u64);
             match result.with_path(&self.path)? {
                 0 => break,
                 read_count => count += read_count,
@@ -261,27 +285,44 @@ impl Segment {
         Ok(None)
     }
 
+    /// Returns the output of `read`, and whether it has met an unreadable block.
+    fn observe_read<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<(T, bool)> {
+        let error_count = self.read_error_count.get();
+        Ok((read()?, self.read_error_count.get() > error_count))
+    }
+
+    /// Returns the payload of the invalid frame at the position, or else the offset at which its damage ends, if it is no tail.
+    fn recover_payload(&self) -> Result<Result<Vec<u8>, Option<u64>>> {
+        let offset = self.position.offset;
+        let (copy, is_slot_unreadable) = self.observe_read(|| self.find_copy())?;
+        let frame_offset = self.find_frame()?;
+        // A running agent may have completed the frame during the search.
+        let (payload, is_frame_unreadable) = self.observe_read(|| self.read_payload(offset))?;
+        Ok(match (payload, copy) {
+            (Some(payload), _) => Ok(payload),
+            (None, Some((copy_offset, payload))) if copy_offset == offset => Ok(payload),
+            (None, copy) => {
+                // If neither can be read, nothing shows that the frame was never synced.
+                let length = self.get_length()?;
+                let end = (is_slot_unreadable && is_frame_unreadable && offset < length)
+                    .then_some(length);
+                let offsets = [copy.map(|copy| copy.0), frame_offset, end];
+                Err(offsets.into_iter().flatten().min())
+            }
+        })
+    }
+
     /// Reads the next item, and moves the position past it unless it is [`Item::Tail`].
     pub fn read_item(&mut self) -> Result<Item> {
-        let offset = self.position.offset;
-        let payload = match self.read_payload(offset)? {
+        let payload = match self.read_payload(self.position.offset)? {
             Some(payload) => payload,
-            // A running agent may have completed the frame during the search.
-            None => match (
-                self.find_copy()?,
-                self.find_frame()?,
-                self.read_payload(offset)?,
-            ) {
-                (_, _, Some(payload)) => payload,
-                (Some((copy_offset, payload)), ..) if copy_offset == offset => payload,
-                (copy, frame_offset, None) => {
-                    let offsets = copy.map(|copy| copy.0).into_iter().chain(frame_offset);
-                    let Some(next_offset) = offsets.min() else {
-                        return Ok(Item::Tail);
-                    };
-                    self.position.offset = next_offset;
+            None => match self.recover_payload()? {
+                Ok(payload) => payload,
+                Err(Some(offset)) => {
+                    self.position.offset = offset;
                     return Ok(Item::Damage);
                 }
+                Err(None) => return Ok(Item::Tail),
             },
         };
         let frame: Frame = postcard::from_bytes(&payload)
