@@ -428,20 +428,25 @@ async fn check_cluster_jobs(workspace: Workspace, answers: Answers) {
     assert_eq!(document, new_document);
 }
 
-/// Counts the contributions in the audit log of `bank-01` whose digest is in `digests`.
+/// Counts the contributions in the audit log of `bank-01` whose digest is in `digests`. A leader can ask both
+/// agents for one job, which costs one unit, so a job counts as often as it does at either agent.
 fn count_contributions(workspace: &Workspace, digests: &str) -> usize {
     let directories =
         ["bank-01", "bank-01-1"].map(|agent| workspace.join(format!("cluster/{agent}/data")));
-    let text: String = directories
-        .iter()
-        .filter(|directory| directory.exists())
-        .map(|directory| crate::agents::export_audit_log(directory))
-        .collect();
-    (text.lines())
-        .map(|line| serde_json::from_str::<Value>(line).unwrap())
-        .filter(|record| record["outcome"] == "contributed")
-        .filter(|record| digests.contains(record["borrower_digest"].as_str().unwrap()))
-        .count()
+    let mut job_counts = BTreeMap::<String, [usize; 2]>::new();
+    for (index, directory) in (directories.iter().enumerate()).filter(|(_, path)| path.exists()) {
+        (crate::agents::export_audit_log(directory).lines())
+            .map(|line| serde_json::from_str::<Value>(line).unwrap())
+            .filter(|record| record["outcome"] == "contributed")
+            .filter(|record| digests.contains(record["borrower_digest"].as_str().unwrap()))
+            .for_each(|record| {
+                job_counts.entry(record["job_id"].to_string()).or_default()[index] += 1
+            });
+    }
+    job_counts
+        .values()
+        .map(|[first, second]| first.max(second))
+        .sum()
 }
 
 #[tokio::test]
