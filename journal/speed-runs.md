@@ -61,3 +61,7 @@ The same layout, with AVX-512, and with much time withheld from single machines.
 - **The dropped connections started a storm of handshakes.** Each machine with 20 agents counted over 2,000 that failed.
 
 The series took 19 core-hours.
+
+## Fourth series: one shard
+
+**Question.** Which scheduler goes into the product: the former one with its repairs, or the new one after its correction? And does pacing the handshakes end their storm?
