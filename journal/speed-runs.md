@@ -65,3 +65,18 @@ The series took 19 core-hours.
 ## Fourth series: one shard
 
 **Question.** Which scheduler goes into the product: the former one with its repairs, or the new one after its correction? And does pacing the handshakes end their storm?
+
+The same layout, with AVX-512, and with up to 54% of two further agent machines' time withheld. One run each of 4,000/s offered, with one agent machine held to a third.
+
+| Build | Goodput | Late or expired | Incomplete | The last vote, p50 / p90 |
+|---|---|---|---|---|
+| 28eb9ef9 | 1,195/s | 134 | 167 | |
+| c3a16e62: the former scheduler, and the corrected rule for a slow bank | 1,489/s | 0 | 0 | 379 / 874 ms |
+| The new scheduler, corrected | 1,319/s | 3 | 0 | 883 / 1,445 ms |
+
+Both kept the promise. The new one allows a deeper queue at a saturated bank, which buys nothing.
+With a first-in, first-out limit on handshakes, the shard with two agents for each bank admitted nothing for 9 s after its connections were dropped, and had recovered after 14 s. The series took 17 core-hours.
+
+## Fifth series: 400 workers, and one shard beside them
+
+**Question.** How do the final build and 28eb9ef9 compare at full size, in capacity and at the peak, in three alternating runs each? The separate shard answers the same for a throttled machine and for two agents.

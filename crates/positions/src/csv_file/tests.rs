@@ -164,8 +164,10 @@ async fn unchanged_local_book_needs_no_thread_and_is_never_used_after_a_rename()
     let borrower_id = IdSchemes::default().parse_request("b-1").unwrap();
     for balance in 2..50 {
         fixture.replace_book(&format!("b-1,{balance},0,0"));
-        assert!(file.source.find_local_book().is_none());
+        // The polling thread may have loaded the new file already.
+        let local_book = file.source.find_local_book();
         let book = file.get_book().await.unwrap();
+        assert!(local_book.is_none_or(|local_book| Arc::ptr_eq(&local_book, &book)));
         assert_eq!(book.get_position(&borrower_id).get_amounts()[0], balance);
         assert!(Arc::ptr_eq(&file.source.find_local_book().unwrap(), &book));
     }
