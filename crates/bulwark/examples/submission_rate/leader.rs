@@ -48,7 +48,7 @@ use crate::TIMEOUT;
 const GROUP: GroupId = GroupId(0);
 const LEADER: LeaderHint = LeaderHint {
     epoch: 0,
-    term: 1_000_000,
+    term: u64::MAX / 2,
     replica: 0,
 };
 /// That of a shard of 60 banks.
