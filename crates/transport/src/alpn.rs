@@ -3,9 +3,13 @@
 use std::io;
 
 use bulwark_types::wire::{MIN_WIRE_VERSION, WIRE_VERSION};
-use rustls::{AlertDescription, Error};
+use rustls::{AlertDescription, Error, server::Acceptor};
+use tokio::net::TcpStream;
 
 use crate::Channel;
+
+/// A ClientHello of this build has about 1,500 bytes.
+const MAX_CLIENT_HELLO_LENGTH: usize = 4096;
 
 /// Lists the newest version first, since a server selects its first protocol that the client offers.
 fn list_offers(channel: Channel) -> impl Iterator<Item = (u8, Vec<u8>)> {
@@ -25,6 +29,16 @@ pub(crate) fn parse_protocol(protocol: &[u8]) -> Option<(Channel, u8)> {
         let (version, _) = list_offers(channel).find(|(_, offer)| offer == protocol)?;
         Some((channel, version))
     })
+}
+
+/// Returns the channel that the client of `socket` offers, if its first bytes are a whole ClientHello. It consumes none.
+pub(crate) async fn peek_channel(socket: &TcpStream) -> Option<Channel> {
+    let (mut buffer, mut acceptor) = (vec![0; MAX_CLIENT_HELLO_LENGTH], Acceptor::default());
+    let length = socket.peek(&mut buffer).await.ok()?;
+    acceptor.read_tls(&mut &buffer[..length]).ok()?;
+    let hello = acceptor.accept().ok()??;
+    let (channel, _) = hello.client_hello().alpn()?.find_map(parse_protocol)?;
+    Some(channel)
 }
 
 /// Names the cause of a client's failed TLS handshake, if the server has none of its protocols.

@@ -21,7 +21,7 @@ use tokio::{
 use crate::tcp_state::{MIN_RTO, set_min_rto};
 
 /// The kernel retransmits a lost SYN only after 1 s, so another attempt starts this much later.
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(125);
+pub(crate) const ATTEMPT_INTERVAL: Duration = Duration::from_millis(125);
 /// Attempts beyond one for each address. The last has `ATTEMPT_INTERVAL` to finish.
 const EXTRA_ATTEMPT_COUNT: usize = 7;
 /// A name is resolved again when it is used, at most this often.

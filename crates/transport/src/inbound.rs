@@ -14,6 +14,7 @@ use crate::{
     Channel, Identity,
     dialer::Dialer,
     frame::{Frame, FrameKind},
+    handshake_pacer::HandshakePacer,
     link::{Link, MAX_CALL_COUNT},
     liveness::StallMonitor,
     tcp_state::{SegmentCounts, TcpStateReader},
@@ -136,6 +137,7 @@ pub(crate) struct Server {
     /// Each gets a permit when its peer opens a connection on its channel.
     client_signals: Mutex<HashMap<(NodeId, Channel), Arc<Notify>>>,
     pub(crate) dialer: Dialer,
+    pub(crate) handshake_pacer: HandshakePacer,
     pub(crate) read_tcp_state: TcpStateReader,
     pub(crate) stall_monitor: StallMonitor,
     segment_counts: Mutex<HashMap<(NodeId, Channel), SegmentCounts>>,
@@ -161,6 +163,7 @@ impl Server {
                 sessions: Mutex::default(),
                 client_signals: Mutex::default(),
                 dialer,
+                handshake_pacer: HandshakePacer::default(),
                 read_tcp_state,
                 stall_monitor: StallMonitor::default(),
                 segment_counts: Mutex::default(),

@@ -47,7 +47,11 @@ impl Server {
 
     async fn serve_client(self: Arc<Self>, socket: TcpStream, handshake_slot: Arc<ConnectionSlot>) {
         let address = socket.peer_addr().ok();
-        let handshake = Box::pin(self.identity.accept(&self.topology, socket));
+        let handshake = Box::pin(self.identity.accept(
+            &self.topology,
+            &self.handshake_pacer,
+            socket,
+        ));
         let result = handshake_slot.run_until_evicted(handshake).await;
         let (mut stream, peer) = match result.unwrap_or(Err(io::ErrorKind::TimedOut.into())) {
             Ok(accepted) => accepted,

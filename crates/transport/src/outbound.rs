@@ -37,9 +37,20 @@ pub(crate) async fn run_link(
             // The peer has started, so a link that is kept open need not wait for its retry time.
             () = server.wait_for_client(node, start_channel), if link.is_kept_open() => {}
         }
-        let started_at = Instant::now();
+        let connect = async {
+            let id = ConnectionId::create_primary();
+            (Instant::now(), server.connect(node, channel, id).await)
+        };
+        // An agent's idle links are most of a cluster's. The next batch needs almost all of a replica's.
+        let (started_at, result) = match server.identity.get_node() {
+            NodeId::Agent(_) => {
+                (server.handshake_pacer)
+                    .pace_connect(link.wait_for_frames(), connect)
+                    .await
+            }
+            _ => connect.await,
+        };
         idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;
-        let result = (server.connect(node, channel, ConnectionId::create_primary())).await;
         link.record_attempt();
         link.set_failing(result.is_err());
         match result {

@@ -123,7 +123,7 @@ async fn accept_connection(cluster: &TestNetwork, node: NodeId) -> (Stream, Peer
         .unwrap()
         .unwrap();
     cluster.identities[&node]
-        .accept(&cluster.topology.subscribe(), socket)
+        .accept(&cluster.topology.subscribe(), &Default::default(), socket)
         .await
         .unwrap()
 }
