@@ -6,9 +6,12 @@
 
 **Cause.** A callback stayed in the FIFO queue of new ones, however long it had waited. Only a `Retry-After` pause moved that queue to the backlog.
 
-**Fix.** The queue of new callbacks holds one page: a callback that has not started when a newer page arrives joins the backlog.
-An age limit would need a timing constant. A LIFO queue would leave all 48 attempts to the old callbacks, so a new one would still wait for a response.
+**Fix.** The newest page of new callbacks starts first, and the agent keeps polling while its attempts are all in use. So a new callback waits at most for one attempt to end.
+Beyond 16,384 queued ones, they join the backlog.
 
-**Test.** `new_callbacks_overtake_those_of_a_stall` in `crates/agent/src/callbacks/schedule/tests.rs`, which was an expected failure.
+**Failed attempt.** "Move a callback that newer ones have overtaken to the backlog" did that with every page. Another model tester found that a burst of 600 checks then took 70 to 95 s
+instead of 6 s, since [variable latency shrinks the backlog's window](variable-latency-throttles-backlog.md). I had seen the risk, and had judged it only for a constant latency.
 
-**Cost.** A burst of more than 48 concurrent callbacks that spans several pages is partly delivered in the backlog's window, which starts at 4 attempts and doubles with each response time.
+**Tests.** `new_callbacks_overtake_those_of_a_stall`, which was an expected failure, and `burst_of_many_pages_uses_every_attempt_for_new_callbacks`, in `crates/agent/src/callbacks/schedule/tests.rs`.
+
+**Cost.** An endpoint that cannot keep up gets its callbacks newest first, and the agent holds up to 16,384 of them for each shard instead of 512.

@@ -1,8 +1,8 @@
 //! Decides which of a shard's callbacks to attempt next. No I/O and no clock.
 //!
-//! New callbacks never wait for a backlog or for retries, and one that has not started when a newer page arrives
-//! is part of the backlog. While the endpoint fails everything, one retry at a time probes it; its first success
-//! releases the whole backlog. A callback that keeps failing while others succeed backs off alone.
+//! New callbacks never wait for a backlog or for retries, and the newest page of them starts first. While the
+//! endpoint fails everything, one retry at a time probes it; its first success releases the whole backlog.
+//! A callback that keeps failing while others succeed backs off alone.
 
 #[cfg(test)]
 mod tests;
@@ -116,8 +116,7 @@ impl<T> Schedule<T> {
 
     /// Returns a poll to send now. The caller passes its result to [`Self::handle_page`].
     pub fn poll_read(&mut self, now: Instant) -> Option<CallbackPoll> {
-        if self.new.queued.len() < PAGE_SIZE
-            && self.held.len() < 3 * MAX_WAITING_COUNT
+        if self.held.len() < 3 * MAX_WAITING_COUNT
             && let Some(poll) = self.cursor.start_poll(Lane::New)
         {
             return Some(poll);
@@ -136,19 +135,17 @@ impl<T> Schedule<T> {
     /// Ends `poll`, which failed if it has no `page`.
     pub fn handle_page(&mut self, poll: &CallbackPoll, page: Option<CallbackPage<T>>) {
         self.cursor.finish_poll(poll, page.is_some());
-        let Some(mut page) = page else {
+        let Some(page) = page else {
             return;
         };
         self.cursor.record_page(page.epoch, &page.sequences);
         let lane = Lane::from_poll(poll);
-        match lane {
-            Lane::Backlog => page.callbacks.reverse(),
-            Lane::New if page.callbacks.is_empty() => {}
-            Lane::New => self.defer_new_callbacks(),
+        if self.new.queued.len() >= MAX_WAITING_COUNT {
+            self.defer_new_callbacks();
         }
-        for (id, payload) in page.callbacks {
+        for (id, payload) in page.callbacks.into_iter().rev() {
             if self.held.insert(id, page.epoch).is_none() {
-                self.get_queue(lane).queued.push_back(Callback {
+                let callback = Callback {
                     id,
                     payload,
                     lane,
@@ -156,14 +153,18 @@ impl<T> Schedule<T> {
                     failure_count: 0,
                     isolated_failure_count: 0,
                     observed_success_count: 0,
-                });
+                };
+                match lane {
+                    Lane::New => self.new.queued.push_front(callback),
+                    Lane::Backlog => self.backlog.queued.push_back(callback),
+                }
             }
         }
     }
 
     /// Moves the queued new callbacks to the backlog, so that later ones do not wait for them.
     pub fn defer_new_callbacks(&mut self) {
-        for mut callback in self.new.queued.drain(..) {
+        for mut callback in self.new.queued.drain(..).rev() {
             callback.lane = Lane::Backlog;
             self.backlog.queued.push_front(callback);
         }

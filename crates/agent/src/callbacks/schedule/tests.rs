@@ -337,3 +337,14 @@ fn new_callbacks_overtake_those_of_a_stall() {
     );
     assert_eq!(simulation.outbox.callbacks.len(), 0);
 }
+
+#[test]
+fn burst_of_many_pages_uses_every_attempt_for_new_callbacks() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(2, 0, |_| true);
+    simulation.endpoint_capacity = 0;
+    simulation.run_steps(12, MAX_NEW_ATTEMPT_COUNT as u64, |_| true);
+    simulation.endpoint_capacity = usize::MAX;
+    simulation.run_steps(12, 0, |_| true);
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
+}
