@@ -5,12 +5,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bulwark_types::GROUP_SIZE;
 use bytes::Bytes;
 
-use super::guests::Guests;
+use super::{guests::Guests, kings::Kings};
 use crate::{
     MemberSet, Message,
     context::Context,
     liveness::Liveness,
-    message::{EpochPlan, Generation},
+    message::{EpochPlan, Generation, StartedBatches},
 };
 
 /// A seat that finishes a batch in this time carries 29 default jobs per second, and so its group's share.
@@ -23,6 +23,7 @@ pub(super) struct RunningEpoch {
     first_batch_time: Option<Duration>,
     /// For each unfinished batch, when it was started and how many were running from then on.
     batch_starts: VecDeque<(Duration, u32)>,
+    kings: Kings,
     /// The batches that every seated member has finished.
     finished_count: u64,
     /// When the last batch finished, or generation resumed.
@@ -39,6 +40,7 @@ impl RunningEpoch {
             start_time: now,
             first_batch_time: None,
             batch_starts: VecDeque::new(),
+            kings: Kings::default(),
             finished_count: 0,
             progress_time: now,
             activity_time: now,
@@ -159,7 +161,22 @@ impl RunningEpoch {
         })
     }
 
-    pub(super) fn start_batches(&mut self, context: &mut Context, count: u64) {
+    /// Returns the members that have confirmed fewer batches than most others.
+    pub(super) fn find_lagging_members(&self, liveness: &Liveness) -> MemberSet {
+        let get_end = |member| liveness.get_held_end(member, self.plan.epoch);
+        self.members.filter(|member| {
+            let leaders = (self.members).filter(|other| get_end(other) > get_end(member));
+            2 * leaders.len() > self.members.len()
+        })
+    }
+
+    /// Starts `count` batches, of which `lagging_members` are rarely the kings.
+    pub(super) fn start_batches(
+        &mut self,
+        context: &mut Context,
+        count: u64,
+        lagging_members: MemberSet,
+    ) {
         if count == 0 {
             return;
         }
@@ -173,10 +190,14 @@ impl RunningEpoch {
             (context.get_now(), running_count as u32),
         );
         tracing::debug!(epoch = ?self.plan.epoch, running_count, "started batches");
+        let batches = StartedBatches {
+            count: self.finished_count + running_count,
+            kings: (self.kings).add_kings(self.members, lagging_members, count, running_count),
+        };
         for seat in self.plan.seats {
             let message = Generation {
                 plan: self.plan.clone(),
-                batch_count: self.finished_count + running_count,
+                batches: batches.clone(),
                 payload: Bytes::new(),
             };
             context.send(seat.worker, Message::Generation(message));

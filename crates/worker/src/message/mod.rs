@@ -263,13 +263,31 @@ pub struct EpochPlan {
     pub batch_block_count: u32,
 }
 
+/// The batches that a coordinator has started in one epoch.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct StartedBatches {
+    /// Their number.
+    pub count: u64,
+    /// The seats of the kings of the last ones, in order. They include every batch that some seat may not have started.
+    pub kings: Vec<u8>,
+}
+
+impl StartedBatches {
+    /// Returns the king of the batch at `position`, if that is listed.
+    pub fn get_king(&self, position: u64) -> Option<u8> {
+        let first_position = self.count.checked_sub(self.kings.len() as u64)?;
+        let offset = usize::try_from(position.checked_sub(first_position)?).ok()?;
+        self.kings.get(offset).copied()
+    }
+}
+
 /// Preprocessing traffic. Each message repeats the plan, so any of them can arrive first.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Generation {
     /// The epoch's parameters.
     pub plan: Arc<EpochPlan>,
-    /// The number of batches that the coordinator has started.
-    pub batch_count: u64,
+    /// The newest list that the sender knows.
+    pub batches: StartedBatches,
     /// A message of the generator; empty if the coordinator only starts batches, or if a guest
     /// acknowledges a member's first message.
     pub payload: Bytes,
@@ -281,7 +299,7 @@ impl fmt::Debug for Generation {
             formatter,
             "Generation({:?}, {} batches, {} bytes)",
             self.plan.epoch,
-            self.batch_count,
+            self.batches.count,
             self.payload.len()
         )
     }
