@@ -146,6 +146,13 @@ impl Seats {
             .collect()
     }
 
+    /// Returns for each epoch of `group` the seat that this member has last awaited longest as king.
+    pub(crate) fn list_slowest_seats(&self, group: GroupId) -> MemberSet {
+        (self.states.range((group, false)..=(group, true)))
+            .filter_map(|(_, state)| state.waits.find_slowest_seat())
+            .collect()
+    }
+
     /// Returns the time in which this member's link has lately carried the unfinished batches of its own group.
     pub(crate) fn get_queue_time(&self, group: GroupId) -> Duration {
         (self.states.range((group, false)..=(group, true)))

@@ -161,12 +161,13 @@ impl RunningEpoch {
         })
     }
 
-    /// Returns the members that have confirmed fewer batches than most others.
+    /// Returns the members that most other kings have awaited longest.
     pub(super) fn find_lagging_members(&self, liveness: &Liveness) -> MemberSet {
-        let get_end = |member| liveness.get_held_end(member, self.plan.epoch);
         self.members.filter(|member| {
-            let leaders = (self.members).filter(|other| get_end(other) > get_end(member));
-            2 * leaders.len() > self.members.len()
+            let reporters = self.members.filter(|king| {
+                (liveness.get_heartbeat(king).measurements.slowest_seats).contains(member)
+            });
+            2 * reporters.len() > self.members.len()
         })
     }
 

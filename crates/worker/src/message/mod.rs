@@ -104,6 +104,8 @@ pub struct Measurements {
     pub late_links: MemberSet,
     /// For each epoch that has any, the seats that are late in the batches that the sender leads.
     pub late_seats: Vec<(EpochId, MemberSet)>,
+    /// For each epoch, the seat that the sender's last batch has awaited longest.
+    pub slowest_seats: MemberSet,
     /// The time that the sender's link needs for its group's unfinished batches.
     pub queue_time_ms: u32,
     /// Whether the sender has too little idle time for more work.
