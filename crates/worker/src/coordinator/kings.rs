@@ -1,7 +1,7 @@
 //! Chooses the king of each batch, so that the members with spare capacity do the kings' work.
 //!
 //! A king has four times the traffic of another seat, and a group generates at the rate of its busiest
-//! member. Under load the queue forms at that member, so it confirms its batches after the others.
+//! member. Under load the queue forms at that member, so the other kings await it longest.
 //! See `journal/king-balancing.md`.
 //!
 //! Invariant: every member is king at least once in `MAX_SKIP_COUNT + 1` turns, since only a king sees which
