@@ -48,3 +48,8 @@ The leader's profile is flat: the kernel 28%, signature verification about 10%, 
 
 Seven of 16 runs of `shard_benchmark` on cef2168f ended with an error. The three that were read had a 424 `no_answer` for 20 to 35 banks in the warm-up. Its agents sent no heartbeats, so the
 leader took every bank to be down. With heartbeats, and the window of b6fb3971, six of six runs passed.
+
+## A third of the pool
+
+A full batch of the default policy takes 31% of a pool, so with a quarter every lease of over 52 rows started late: 1,018 of 2,287 on 400 workers. The limit is now a third, which a change of leader can discard.
+`full_batch_starts_early_in_a_pool_of_the_default_size` failed with a quarter. A reservation cannot exceed the offered stock, so a group whose stock is spent still starts late: 92% of the leases of an overloaded shard.
