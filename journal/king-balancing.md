@@ -1,8 +1,5 @@
 # Kings for the members with spare capacity
 
-**Built, and not in the product.** It gains only in a model so far, and was not run on separate machines. The prototype is the commit
-"Let a member whose batches lag skip its turn as king"; its variables `LAG=1 SKIP=7` select the best values below.
-
 **Problem.** Every seat does the same share of generation, so a group runs at the rate of its slowest machine. In four runs on one-core machines ([the slice](slice-runs.md) and
 [400 workers](full-scale-runs.md)), we divided each worker's CPU time by the bytes that it sent. A group's highest value was on average 1.18 to 1.27 times its mean. That overstates the difference
 where a member had lost its seat, or was the coordinator, which evaluates nothing. Under overload, a shard of 20 groups also had up to 6 or 9 guests, each of which loads another group's member by half.
@@ -15,8 +12,8 @@ A king moves 1,158 field elements for a block, and another seat 235 or 344. So a
 |---|---|
 | The worker's utilization | Rejected on paper. Behind a tunnel on its core, a saturated machine's worker uses a fifth of it, and a full link does not show at all. |
 | The fewest unfinished batches as king | Rejected on paper. A slow seat is in every ring, so it delays all kings' batches. |
-| The kings' waits for each seat | Not built. It needs more data in heartbeats. |
-| **The batches that each member has confirmed** | Built. The queue forms at the busiest member, so it confirms last, and the coordinator already has these counts. |
+| **The seat that each king has awaited longest** | Chosen, [in a second attempt](#the-second-attempt). It takes one byte in heartbeats. |
+| The batches that each member has confirmed | Built first, in the commit "Let a member whose batches lag skip its turn as king". The queue forms at the busiest member, so it confirms last, and the coordinator already has these counts. |
 
 Members take turns, and one that is behind most others skips its turn. It skips a bounded number, since only a king sees which seats are late. Each generation message lists the kings of the
 unfinished batches, so any message can still arrive first. The rank tests already cover every king.
@@ -38,11 +35,26 @@ I expected a lag of one batch to be noise, and two to be better. In an earlier s
 With equal cores it changes nothing measurable. In the runs of [workers-against-1ae7cd0.md](workers-against-1ae7cd0.md), 16 groups finished 1,314, 1,823 and 1,830 checks/s with it, and 1,298, 1,779 and 1,775 without.
 One group finished 563, 643 and 605, against 450, 628 and 605.
 
-## What remains
+## The second attempt
 
-With the last row's values, the tests of the workers and the generator pass, and the simulator's suite ran twice, with one failure each time:
+On 100 one-core machines under overload, a group's busiest member was 6 to 15% idle, and the others 20 to 45%. The coordinator, which evaluated nothing, was the idlest. Three things differ from the prototype:
 
-- Before [the scheduler's last change](admission-recovery.md), `overload_of_faster_ledger_links_is_refused` refused five checks of a bank within its share. It passes on 52bc61ae with this change.
-- On 52bc61ae, `lossier_members_of_a_lossy_network_are_replaced_and_return`, which expects a known failure, failed in another way: a member with 5% loss kept a seat. Less work may hide such a member. Neither cause was investigated.
+- **The coordinator chooses a king by skipping batch indexes.** The index still fixes the king and names the streams, so the protocol and its privacy argument are unchanged.
+- **Turns are skipped only while the stock is below a third of the pool.** With the prototype, less work had hidden a member with 5% loss. The coordinator then evaluates too.
+- **A member lags if most kings have awaited it longest.** Confirmed batches, in the commit "Let a member that confirms its batches last skip turns as king", missed a member whose links were the bottleneck:
+  its last reply was never a whole batch late, and it kept a fifth of the turns.
 
-It has no test of the gain with a slower member, no run on separate machines and no review. Moving a lagging member to the start of each ring would lower its traffic further, to 51%.
+`group_model --rate 150 --row-count 48 --duration 12 --round-trip-ms 2 --write-us 300 --byte-ns 14`, three seeds:
+
+| MB/s, if one member's traffic costs F times as much | F = 1 | 1.25 | 1.6 |
+|---|---|---|---|
+| Plain turns | 264, 286, 272 | 220, 210, 241 | 187, 180, 187 |
+| By confirmed batches | 254, 260, 284 | 252, 249, 246 | 218, 220, 219 |
+| **By the kings' waits, and the coordinator evaluates** | 270, 274, 266 | 245, 244, 249 | 212, 218, 219 |
+
+With production workers over TLS, each on its own core, and a busy loop that takes a third of one core, `group_rate` finished 526, 490 and 469 checks/s before, and **573, 525 and 545** after, alternately.
+Its gain on separate machines is not measured.
+
+**Test.** `lagging_member_is_rarely_king_only_while_the_stock_is_low` failed without it.
+
+**Not built.** Moving a lagging member to the start of each ring would lower its traffic further, to 51%.
