@@ -1,5 +1,8 @@
 # Kings for the members with spare capacity
 
+**Built twice, and not in the product.** It gains 7 to 16% with one slower member, and may cost checks on a lossy network. It has no run on separate machines in which generation was the limit.
+The commit "Choose kings by the other kings' waits" has the better version, and "Remove king balancing" reverts it.
+
 **Problem.** Every seat does the same share of generation, so a group runs at the rate of its slowest machine. In four runs on one-core machines ([the slice](slice-runs.md) and
 [400 workers](full-scale-runs.md)), we divided each worker's CPU time by the bytes that it sent. A group's highest value was on average 1.18 to 1.27 times its mean. That overstates the difference
 where a member had lost its seat, or was the coordinator, which evaluates nothing. Under overload, a shard of 20 groups also had up to 6 or 9 guests, each of which loads another group's member by half.
@@ -12,7 +15,7 @@ A king moves 1,158 field elements for a block, and another seat 235 or 344. So a
 |---|---|
 | The worker's utilization | Rejected on paper. Behind a tunnel on its core, a saturated machine's worker uses a fifth of it, and a full link does not show at all. |
 | The fewest unfinished batches as king | Rejected on paper. A slow seat is in every ring, so it delays all kings' batches. |
-| **The seat that each king has awaited longest** | Chosen, [in a second attempt](#the-second-attempt). It takes one byte in heartbeats. |
+| The seat that each king has awaited longest | Built [in a second attempt](#the-second-attempt). It takes one byte in heartbeats. |
 | The batches that each member has confirmed | Built first, in the commit "Let a member whose batches lag skip its turn as king". The queue forms at the busiest member, so it confirms last, and the coordinator already has these counts. |
 
 Members take turns, and one that is behind most others skips its turn. It skips a bounded number, since only a king sees which seats are late. Each generation message lists the kings of the
@@ -53,8 +56,13 @@ On 100 one-core machines under overload, a group's busiest member was 6 to 15% i
 | **By the kings' waits, and the coordinator evaluates** | 270, 274, 266 | 245, 244, 249 | 212, 218, 219 |
 
 With production workers over TLS, each on its own core, and a busy loop that takes a third of one core, `group_rate` finished 526, 490 and 469 checks/s before, and **573, 525 and 545** after, alternately.
-Its gain on separate machines is not measured.
 
-**Test.** `lagging_member_is_rarely_king_only_while_the_stock_is_low` failed without it.
+## Why it was removed
 
-**Not built.** Moving a lagging member to the start of each ring would lower its traffic further, to 51%.
+`bulwark-simulator --slow` with the seeds 43, 65, 87, 109 and 131 has 1% loss everywhere, and one capped member in each group. All five passed without it, and one with it:
+
+- Two refused checks after 25 s, in a group that had a guest and had then evicted a healthy member. Loss limits each pair of workers, and we suspect that fewer kings
+  put more on each remaining pair. That was not confirmed: the build before these changes evicts healthy members there too.
+- Two refused checks in the shard's first second, with a full stock. That is the scheduler's cold start, which any change of a message's size moves to other seeds. It also made `lossy_network_changes_no_committee` fail.
+
+A third attempt should skip turns only where one machine, and not a pair's connection, is the limit. Moving a lagging member to the start of each ring would lower its traffic further, to 51%, and was not built.

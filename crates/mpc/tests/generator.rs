@@ -205,19 +205,6 @@ fn a_batch_index_is_never_started_twice() {
 }
 
 #[test]
-fn each_position_and_king_has_its_own_index_and_a_light_seat_none() {
-    let points = [1, 2, 9, 4, 5].map(Fp::new);
-    let [generator, ..] = LocalCommittee::with_points(1, points, 1).generators;
-    let indexes = [0, 1, 2, 3, 4, 5].map(|king| generator.find_batch_index(3, king));
-    assert_eq!(
-        indexes,
-        [Some(12), Some(13), None, Some(14), Some(15), None]
-    );
-    assert!((12..16).all(|index| generator.get_batch_position(index) == 3));
-    assert_eq!(generator.find_batch_index(u64::MAX, 0), None);
-}
-
-#[test]
 fn the_largest_message_is_below_4_mib() {
     assert!(start_epoch(MAX_BATCH_BLOCK_COUNT).1.len() < 4 << 20);
 }

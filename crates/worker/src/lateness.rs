@@ -113,12 +113,6 @@ impl BatchWaits {
         })
     }
 
-    /// Returns the seat that the last finished batch has awaited longest.
-    pub(crate) fn find_slowest_seat(&self) -> Option<u8> {
-        let get_wait = |&seat: &u8| self.last_finished.seats[usize::from(seat)];
-        (MemberSet::ALL.iter().max_by_key(get_wait)).filter(|seat| !get_wait(seat).is_zero())
-    }
-
     /// Returns the time in which this member's link would carry all unfinished batches.
     fn estimate_queue_time(&self) -> Duration {
         self.find_longest(|waits| waits.estimate_time_per_batch(self.batch_byte_count))

@@ -23,7 +23,7 @@ use crate::{
     block_store::BlockStore,
     context::Context,
     lateness::BatchWaits,
-    message::{EpochPlan, Generation, GuestStatus, StartedBatches},
+    message::{EpochPlan, Generation, GuestStatus},
     spare_batches::SpareBatches,
 };
 
@@ -75,7 +75,7 @@ struct SeatState {
     /// `None` after an error, and once the epoch has ended.
     generator: Option<Generator>,
     /// The batches that the coordinator has started.
-    batches: StartedBatches,
+    batch_count: u64,
     /// Those of them that this seat has started.
     started_count: u64,
     waits: BatchWaits,
@@ -143,13 +143,6 @@ impl Seats {
                 (state.plan.epoch, seats)
             })
             .filter(|entry| !entry.1.is_empty())
-            .collect()
-    }
-
-    /// Returns for each epoch of `group` the seat that this member has last awaited longest as king.
-    pub(crate) fn list_slowest_seats(&self, group: GroupId) -> MemberSet {
-        (self.states.range((group, false)..=(group, true)))
-            .filter_map(|(_, state)| state.waits.find_slowest_seat())
             .collect()
     }
 
@@ -254,7 +247,7 @@ impl Seats {
                 SeatState {
                     plan: plan.clone(),
                     generator,
-                    batches: StartedBatches::default(),
+                    batch_count: 0,
                     started_count: 0,
                     waits: BatchWaits::default(),
                     acknowledged_seats: MemberSet::default(),
@@ -279,7 +272,7 @@ impl Seats {
 
 impl SeatState {
     fn has_unstarted_batch(&self) -> bool {
-        self.generator.is_some() && self.started_count < self.batches.count
+        self.generator.is_some() && self.started_count < self.batch_count
     }
 
     fn start_batch(&mut self, spare_batches: &mut SpareBatches) -> Result<(), GeneratorError> {
@@ -289,12 +282,8 @@ impl SeatState {
         if let Some(batch) = spare_batches.take_batch() {
             generator.recycle_batch(batch);
         }
-        let position = self.started_count;
         self.started_count += 1;
-        let index = (self.batches.get_king(position))
-            .and_then(|king| generator.find_batch_index(position, king.into()))
-            .ok_or(GeneratorError::King(position))?;
-        generator.start_batch(index)
+        generator.start_batch(self.started_count - 1)
     }
 
     fn handle_message(
@@ -306,9 +295,7 @@ impl SeatState {
         let Some(generator) = &mut self.generator else {
             return Ok(());
         };
-        if message.batches.count > self.batches.count {
-            self.batches = message.batches;
-        }
+        self.batch_count = self.batch_count.max(message.batch_count);
         let (sender, seat) = (self.plan.seats[sender_seat].worker, sender_seat as u8);
         if sender.group != self.plan.group {
             self.waits.record_guest_message(seat);
@@ -316,7 +303,7 @@ impl SeatState {
             self.acknowledged_seats.insert(seat);
             let acknowledgement = Generation {
                 plan: self.plan.clone(),
-                batches: self.batches.clone(),
+                batch_count: self.batch_count,
                 payload: Bytes::new(),
             };
             context.send(sender, Message::Generation(acknowledgement));
@@ -348,7 +335,7 @@ impl SeatState {
         while let Some((seat, payload)) = generator.poll_message() {
             let message = Generation {
                 plan: self.plan.clone(),
-                batches: self.batches.clone(),
+                batch_count: self.batch_count,
                 payload,
             };
             context.send(self.plan.seats[seat].worker, Message::Generation(message));
@@ -358,7 +345,7 @@ impl SeatState {
             if self.plan.group == context.id.group {
                 has_finished_batch = true;
                 context.counters.generated_block_count += batch.get_block_count() as u64;
-                store.insert_batch(self.plan.epoch, generator.get_batch_position(index), batch);
+                store.insert_batch(self.plan.epoch, index, batch);
             } else {
                 context.counters.guest_block_count += batch.get_block_count() as u64;
                 spare_batches.insert_batch(context.get_now(), batch);

@@ -561,7 +561,6 @@ impl Worker {
                 liveness.get_quorum_round_trip(),
                 margin,
             ),
-            slowest_seats: self.seats.list_slowest_seats(context.id.group),
             queue_time_ms: self.seats.get_queue_time(context.id.group).as_millis() as u32,
             is_saturated: self.utilization.is_saturated(),
         };

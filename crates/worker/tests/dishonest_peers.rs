@@ -252,7 +252,7 @@ fn epoch_plan_of_an_uninvited_guest_does_not_stop_generation() {
         for seat in &plan.seats[1..] {
             let message = Message::Generation(Generation {
                 plan: Arc::new(EpochPlan { epoch, ..plan }),
-                batches: Default::default(),
+                batch_count: 0,
                 payload: Bytes::new(),
             });
             deliver_message(&mut world, guest, seat.worker, message);

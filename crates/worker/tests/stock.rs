@@ -2,16 +2,9 @@
 
 mod support;
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeMap,
-    mem,
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::Cell, mem, rc::Rc};
 
 use bulwark_types::policy::{Policy, PolicyFile};
-use bulwark_worker::Message;
 use support::{World, get_member, to_duration};
 
 #[test]
@@ -101,41 +94,6 @@ fn stock_stays_level_while_leases_always_overlap() {
         assert!(status.stock_block_count > world.config.pool_block_count * 9 / 10);
     }
     world.assert_no_double_work(200);
-}
-
-/// Returns the fraction of the batches of which a member is the king, if its link takes 20 ms for each message to it.
-fn measure_king_fraction(row_count: usize) -> f64 {
-    let mut world = World::start_with_pool(3, 1, 192);
-    let member = world.get_follower(2);
-    for peer in (0..5).map(get_member) {
-        (world.congested_links).insert((peer, member), (to_duration(20), Duration::ZERO));
-    }
-    (world.job_timeout_ms, world.load_row_count) = (60_000, row_count);
-    world.run_load(to_duration(2000));
-    let kings = Rc::<RefCell<BTreeMap<u64, u8>>>::default();
-    let record = kings.clone();
-    world.filter = Box::new(move |_, _, message| {
-        if let Message::Generation(generation) = message {
-            let positions = (0..generation.batches.count).rev();
-            (record.borrow_mut())
-                .extend(positions.zip(generation.batches.kings.iter().rev().copied()));
-        }
-        true
-    });
-    world.run_load(to_duration(2000));
-    let kings = kings.take();
-    kings
-        .values()
-        .filter(|&&king| king == member.member)
-        .count() as f64
-        / kings.len() as f64
-}
-
-#[test]
-fn lagging_member_is_rarely_king_only_while_the_stock_is_low() {
-    let fractions = [1, 12].map(measure_king_fraction);
-    assert!((0.15..0.25).contains(&fractions[0]), "{fractions:?}");
-    assert!((0.01..0.1).contains(&fractions[1]), "{fractions:?}");
 }
 
 #[test]

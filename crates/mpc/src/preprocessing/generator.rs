@@ -88,19 +88,6 @@ impl Generator {
             Some(batch).filter(|batch| batch.get_block_count() == self.batch_block_count);
     }
 
-    /// Returns the index of an epoch's batch at `position` if `king` is to lead it, which a light seat cannot.
-    ///
-    /// The index fixes the king and names the streams, so seats that disagree on a king share no stream.
-    pub fn find_batch_index(&self, position: u64, king: usize) -> Option<u64> {
-        let turn = self.seat.rings.list_kings().position(|seat| seat == king)?;
-        (position.checked_mul(self.seat.rings.count_kings())?).checked_add(turn as u64)
-    }
-
-    /// Reverses [`Self::find_batch_index`].
-    pub fn get_batch_position(&self, index: u64) -> u64 {
-        index / self.seat.rings.count_kings()
-    }
-
     /// Starts the batch `index`. Every seat must start it.
     ///
     /// Indexes must increase, so that no pseudorandom stream is used twice. A batch that starts

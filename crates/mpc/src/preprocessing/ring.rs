@@ -30,19 +30,11 @@ impl Rings {
         (light_count <= SEEDED_SEAT_COUNT).then_some(Self { orders, is_light })
     }
 
-    /// Iterates over the seats that are not light.
-    pub fn list_kings(&self) -> impl Iterator<Item = usize> {
-        (0..SEAT_COUNT).filter(|&seat| !self.is_light[seat])
-    }
-
-    pub fn count_kings(&self) -> u64 {
-        self.list_kings().count() as u64
-    }
-
     /// Returns the king of the batch `index`. The seats that are not light take turns.
     pub fn get_king(&self, index: u64) -> usize {
-        let turn = index % self.count_kings();
-        (self.list_kings().nth(turn as usize)).expect("turn is below the count")
+        let mut kings = (0..SEAT_COUNT).filter(|&seat| !self.is_light[seat]);
+        let turn = index % kings.clone().count() as u64;
+        kings.nth(turn as usize).expect("turn is below the count")
     }
 
     /// Returns the seat at `position` of the ring of `king`.

@@ -2,8 +2,6 @@
 
 use bulwark_types::{ids::EpochId, job::BlockRange};
 
-use crate::WorkerConfig;
-
 #[derive(Default)]
 pub(super) struct Assessment {
     /// The ranges to offer, the preferred one first.
@@ -21,10 +19,5 @@ impl Assessment {
         (self.ranges.iter())
             .map(|range| range.end - range.start)
             .sum()
-    }
-
-    /// Returns whether the demand has outrun generation.
-    pub(super) fn is_low(&self, config: &WorkerConfig) -> bool {
-        self.count_blocks() < config.pool_block_count / 3
     }
 }

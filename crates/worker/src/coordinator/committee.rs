@@ -414,7 +414,6 @@ impl Committee {
     pub(super) fn start_batches(
         &mut self,
         context: &mut Context,
-        liveness: &Liveness,
         assessment: &Assessment,
         unsigned_block_count: u64,
     ) {
@@ -423,7 +422,7 @@ impl Committee {
             .sum();
         let (config, is_idle) = (&context.config, self.pacer.is_idle(context.get_now()));
         let batch_block_count = u64::from(config.batch_block_count);
-        let is_low = assessment.is_low(config);
+        let is_low = assessment.count_blocks() < config.pool_block_count / 3;
         let is_at_risk = is_low || !assessment.is_redundant;
         let refill_window = if is_low && !is_idle {
             // Generation bounds the group, so no seat may wait for another. New connections start slowly.
@@ -450,9 +449,7 @@ impl Committee {
                 && !assessment.suspended_epochs.contains(&epoch.plan.epoch)
             {
                 let new_count = count.min(window.saturating_sub(epoch.count_running_batches()));
-                // With enough stock, equal work shows a slow member sooner.
-                let lagging_members = epoch.find_lagging_members(liveness).filter(|_| is_low);
-                epoch.start_batches(context, new_count, lagging_members);
+                epoch.start_batches(context, new_count);
                 count -= new_count;
             }
         }

@@ -5,12 +5,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bulwark_types::GROUP_SIZE;
 use bytes::Bytes;
 
-use super::{guests::Guests, kings::Kings};
+use super::guests::Guests;
 use crate::{
     MemberSet, Message,
     context::Context,
     liveness::Liveness,
-    message::{EpochPlan, Generation, StartedBatches},
+    message::{EpochPlan, Generation},
 };
 
 /// A seat that finishes a batch in this time carries 29 default jobs per second, and so its group's share.
@@ -23,7 +23,6 @@ pub(super) struct RunningEpoch {
     first_batch_time: Option<Duration>,
     /// For each unfinished batch, when it was started and how many were running from then on.
     batch_starts: VecDeque<(Duration, u32)>,
-    kings: Kings,
     /// The batches that every seated member has finished.
     finished_count: u64,
     /// When the last batch finished, or generation resumed.
@@ -40,7 +39,6 @@ impl RunningEpoch {
             start_time: now,
             first_batch_time: None,
             batch_starts: VecDeque::new(),
-            kings: Kings::default(),
             finished_count: 0,
             progress_time: now,
             activity_time: now,
@@ -161,23 +159,7 @@ impl RunningEpoch {
         })
     }
 
-    /// Returns the members that most other kings have awaited longest.
-    pub(super) fn find_lagging_members(&self, liveness: &Liveness) -> MemberSet {
-        self.members.filter(|member| {
-            let reporters = self.members.filter(|king| {
-                (liveness.get_heartbeat(king).measurements.slowest_seats).contains(member)
-            });
-            2 * reporters.len() > self.members.len()
-        })
-    }
-
-    /// Starts `count` batches, of which `lagging_members` are rarely the kings.
-    pub(super) fn start_batches(
-        &mut self,
-        context: &mut Context,
-        count: u64,
-        lagging_members: MemberSet,
-    ) {
+    pub(super) fn start_batches(&mut self, context: &mut Context, count: u64) {
         if count == 0 {
             return;
         }
@@ -191,14 +173,10 @@ impl RunningEpoch {
             (context.get_now(), running_count as u32),
         );
         tracing::debug!(epoch = ?self.plan.epoch, running_count, "started batches");
-        let batches = StartedBatches {
-            count: self.finished_count + running_count,
-            kings: (self.kings).add_kings(self.members, lagging_members, count, running_count),
-        };
         for seat in self.plan.seats {
             let message = Generation {
                 plan: self.plan.clone(),
-                batches: batches.clone(),
+                batch_count: self.finished_count + running_count,
                 payload: Bytes::new(),
             };
             context.send(seat.worker, Message::Generation(message));

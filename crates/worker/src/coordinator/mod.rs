@@ -7,7 +7,6 @@ mod committee;
 mod epoch;
 mod evaluation_rate;
 mod guests;
-mod kings;
 mod ledger_probes;
 mod pacer;
 mod plan_schedule;
@@ -30,7 +29,6 @@ use bulwark_types::{
 };
 
 use self::{
-    assessment::Assessment,
     batch_leases::BatchLeases,
     committee::Committee,
     ledger_probes::LedgerProbes,
@@ -239,11 +237,11 @@ impl Coordinator {
                 || self.committee.count_finished_blocks() >= pool_size);
         let unsigned_count =
             self.leases.count_unsigned_blocks() + self.stock.count_uncommitted_blocks();
-        (self.committee).start_batches(context, liveness, &assessment, unsigned_count);
+        (self.committee).start_batches(context, &assessment, unsigned_count);
 
         let offer = match liveness.has_connected_quorum(signers) {
             true => Offer {
-                member_masks: self.suggest_members(context, liveness, &assessment),
+                member_masks: self.suggest_members(context, liveness, &assessment.ranges),
                 ranges: assessment.ranges,
                 max_lease_count: context.config.max_lease_count,
                 // A batch starts while one block is missing.
@@ -261,26 +259,26 @@ impl Coordinator {
         self.send_report(context, liveness, offer);
     }
 
-    /// Returns the `member_masks` of an offer of the ranges of `assessment`.
+    /// Returns the `member_masks` of an offer of `ranges`.
     fn suggest_members(
         &self,
         context: &Context,
         liveness: &Liveness,
-        assessment: &Assessment,
+        ranges: &[BlockRange],
     ) -> Vec<u8> {
         // Each seated member gets all blocks of a running epoch, though not at the same instant.
-        let required_ranges = Vec::from_iter(assessment.ranges.iter().map(|&range| {
-            match self.committee.is_running(range.epoch) {
-                true => BlockRange {
-                    start: 0,
-                    end: 1,
-                    ..range
+        let required_ranges =
+            Vec::from_iter(ranges.iter().map(
+                |&range| match self.committee.is_running(range.epoch) {
+                    true => BlockRange {
+                        start: 0,
+                        end: 1,
+                        ..range
+                    },
+                    false => range,
                 },
-                false => range,
-            }
-        }));
-        let sets = Planner::new(context, liveness)
-            .suggest_members(&required_ranges, assessment.is_low(&context.config));
+            ));
+        let sets = Planner::new(context, liveness).suggest_members(&required_ranges);
         sets.into_iter().map(MemberSet::to_mask).collect()
     }
 

@@ -104,8 +104,6 @@ pub struct Measurements {
     pub late_links: MemberSet,
     /// For each epoch that has any, the seats that are late in the batches that the sender leads.
     pub late_seats: Vec<(EpochId, MemberSet)>,
-    /// For each epoch, the seat that the sender's last batch has awaited longest.
-    pub slowest_seats: MemberSet,
     /// The time that the sender's link needs for its group's unfinished batches.
     pub queue_time_ms: u32,
     /// Whether the sender has too little idle time for more work.
@@ -265,31 +263,13 @@ pub struct EpochPlan {
     pub batch_block_count: u32,
 }
 
-/// The batches that a coordinator has started in one epoch.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct StartedBatches {
-    /// Their number.
-    pub count: u64,
-    /// The seats of the kings of the last ones, in order. They include every batch that some seat may not have started.
-    pub kings: Vec<u8>,
-}
-
-impl StartedBatches {
-    /// Returns the king of the batch at `position`, if that is listed.
-    pub fn get_king(&self, position: u64) -> Option<u8> {
-        let first_position = self.count.checked_sub(self.kings.len() as u64)?;
-        let offset = usize::try_from(position.checked_sub(first_position)?).ok()?;
-        self.kings.get(offset).copied()
-    }
-}
-
 /// Preprocessing traffic. Each message repeats the plan, so any of them can arrive first.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Generation {
     /// The epoch's parameters.
     pub plan: Arc<EpochPlan>,
-    /// The newest list that the sender knows.
-    pub batches: StartedBatches,
+    /// The number of batches that the coordinator has started.
+    pub batch_count: u64,
     /// A message of the generator; empty if the coordinator only starts batches, or if a guest
     /// acknowledges a member's first message.
     pub payload: Bytes,
@@ -301,7 +281,7 @@ impl fmt::Debug for Generation {
             formatter,
             "Generation({:?}, {} batches, {} bytes)",
             self.plan.epoch,
-            self.batches.count,
+            self.batch_count,
             self.payload.len()
         )
     }

@@ -11,7 +11,7 @@ use crate::{Message, message::Generation};
 pub(super) fn encode_message(message: &Message) -> (Channel, [Bytes; 2]) {
     match message {
         Message::Generation(message) => {
-            let header = wire::encode(&(&message.plan, &message.batches));
+            let header = wire::encode(&(&message.plan, message.batch_count));
             (Channel::WorkerBulk, [header, message.payload.clone()])
         }
         _ if message.is_evaluation() => {
@@ -25,10 +25,10 @@ pub(super) fn decode_message(channel: Channel, frame: &Bytes) -> Result<Message,
     if channel != Channel::WorkerBulk {
         return wire::decode(frame);
     }
-    let ((plan, batches), payload) = postcard::take_from_bytes(frame)?;
+    let ((plan, batch_count), payload) = postcard::take_from_bytes(frame)?;
     Ok(Message::Generation(Generation {
         plan,
-        batches,
+        batch_count,
         payload: frame.slice_ref(payload),
     }))
 }
