@@ -31,6 +31,9 @@ The second gains 3%, only with AVX-512, and needs a second scheme of prefetching
 **So no large gain in CPU time was found.** The capacity on separate machines came from keeping the cores busy: [a full pipeline](deferred-replacement.md#a-full-pipeline-once-the-stock-is-low) and
 [no needless plans](measured-plan-timeout.md).
 
+On shared cores those changes gain nothing measurable. The benchmark above, alternately for 12 s beside other load, finished 415, 414 and 510 checks/s before them, and 358, 482 and 444 after.
+The workers took 7.8, 7.7 and 6.7 CPU-ms before, and 7.4, 7.1 and 7.2 after.
+
 ## Hops
 
 A lease takes nine hops, and its first six rounds are two sign tests in a row. Opening the verdict together with the last sign test would need a mask that is not additive, and so another receipt. On separate machines
