@@ -16,6 +16,12 @@ The heartbeats can wait for the same CPU as the calls, and the agents did not re
 It had passed every test with a paused agent. With two agents at the lowest priority beside two busy loops, that version had 362 incomplete verdicts and 387 refusals in 2,251 checks, and the present one neither.
 `agent_that_falls_behind_while_it_votes_is_never_missing_whatever_its_heartbeats_show` has that case.
 
+The second version still had 5 and 170 incomplete verdicts there. Single agents sent no vote for up to 1.2 s in the first of those runs, while their calls waited before the agent had read them.
+So an overloaded shard now leaves out a connected bank only for a delay of 4 s, and one prompt heartbeat ends the excuse of a silence. The price is that a bank's pause costs an overloaded shard 429s instead of incomplete verdicts for 2 s longer.
+
+**What remains.** An agent with 0.5% of a core completed half of 200 checks/s, and the others got 429. Before this rule, it completed 98% in one run: its rows filled the windows, so it got few and large batches.
+While rows are suspended, each batch has about one row.
+
 | Option | Result |
 |---|---|
 | A bank that answers any call is never missing | Not built. A link with 2.5 s of delay would give every check 429. |

@@ -108,14 +108,8 @@ impl Fixture {
         (response.status().as_u16(), response.json().await.unwrap())
     }
 
-    /// After a slow job, a check with a short timeout gets 429 before any bank is asked.
     async fn assert_failed(&self, request: &Value, expected_reason: &str) -> Value {
-        let (mut status, mut problem) = (0, Value::Null);
-        wait_until("the check is admitted", async || {
-            (status, problem) = self.fetch_problem(request).await;
-            status != 429
-        })
-        .await;
+        let (status, problem) = self.fetch_problem(request).await;
         assert_eq!((status, &problem["reason"]), (424, &expected_reason.into()));
         problem
     }
@@ -167,6 +161,18 @@ async fn dead_or_paused_bank_is_missing_until_it_recovers() {
         cluster.wait_until_ready(TIMEOUT).await.unwrap();
         fixture.assert_debtor_declined(TIMEOUT_MS).await;
     }
+}
+
+#[tokio::test]
+async fn idle_time_after_a_late_check_causes_no_refusal() {
+    let fixture = Fixture::start(build_small_options()).await;
+    fixture.assert_debtor_declined(20_000).await;
+    fixture.pause_agent(LENDER);
+    fixture.assert_lender_missing().await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let mut request = build_consortium_request("b-1", 1000);
+    request["contributors"] = json!([LENDER]);
+    fixture.assert_failed(&request, "no_answer").await;
 }
 
 #[tokio::test]

@@ -115,6 +115,8 @@ struct Leadership<'a> {
     record: Option<Arc<LoggedRecord>>,
     view_expires_at: Timestamp,
     has_state_changed: bool,
+    /// Whether a row may be leased. The scheduler takes the time of its next poll for that of the result.
+    awaits_results: bool,
     /// The state's next sequence number when the keys of the waiting rows were last checked.
     checked_sequence: u64,
     /// Read once for each wake-up, since a pause can suspend ledger time at any instant.
@@ -156,6 +158,7 @@ impl<'a> Leadership<'a> {
             record: None,
             view_expires_at: Timestamp::default(),
             has_state_changed: true,
+            awaits_results: false,
             checked_sequence: 0,
             now: Timestamp::default(),
         }
@@ -366,7 +369,7 @@ impl<'a> Leadership<'a> {
             self.follow_collectable_jobs();
             self.check_waiting_keys();
         }
-        if self.jobs.is_empty() {
+        if self.jobs.is_empty() && !(self.awaits_results && has_state_changed) {
             return Ok(());
         }
         if now >= self.view_expires_at {
@@ -379,6 +382,8 @@ impl<'a> Leadership<'a> {
                 self.refresh_view(&supplies);
             }
             self.sequencer.schedule_rows(&supplies, now);
+            self.awaits_results =
+                !self.jobs.is_empty() || supplies.iter().any(|supply| supply.leased_row_count > 0);
         }
         for action in self.sequencer.take_actions() {
             match action {
