@@ -176,6 +176,9 @@ impl Cluster {
             world.get_true_time(),
             self.recovery_ends.lock().get(&world.shard).copied(),
         );
+        if reason.contains("precede a recovery") && recovery_end.is_some() {
+            return;
+        }
         let is_justified = self.records.lock().iter().any(|(record, published_at)| {
             match reason.contains("policy") {
                 true => {

@@ -115,6 +115,16 @@ impl Ledger {
         if let Some(claim) = &submission.claim {
             self.check_claim(header.submitter, claim)?;
         }
+        // Its job may have been lost, and a second one would have the same ID.
+        let arrived_at = header.deadline.subtract_ms((*timeout_ms).into());
+        let may_be_lost = {
+            let state = &self.shared.core.lock().state;
+            !state.forced_recovery_ids.is_empty() && arrived_at < state.complete_since
+        };
+        require!(
+            !may_be_lost,
+            "the request may precede a recovery of the shard; repeat it"
+        );
         self.check_new_job(header, submission.route_revision, now)
     }
 
