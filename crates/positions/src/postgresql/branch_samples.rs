@@ -1,6 +1,7 @@
 //! Checks the unit of each `UNION` branch of a relation, since a small branch does not move the mean of the book.
 //!
 //! A snapshot samples the IDs of each branch's table. The amounts are the book's, so each read keeps the means current.
+//! Invariant: the sample of a part is drawn from at least [`MIN_SAMPLE_ROW_COUNT`] of its rows, or from all of them.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -11,15 +12,17 @@ use std::{
 use anyhow::{Context, Result, bail};
 use bulwark_sealing::VALUE_COUNT;
 use futures::TryStreamExt;
+use postgres_protocol::escape::escape_literal;
 
 use super::{
     SourceContext,
+    branches::MIN_SAMPLE_ROW_COUNT,
     catalog::format_array,
     connection::Connection,
     copy::parse_id_line,
     error::{QueryError, is_transient},
     layout::Layout,
-    loan_query::ReadStrategy,
+    loan_query::{ReadStrategy, format_queries_for_ids},
     timing::SNAPSHOT_TIMEOUT,
     units::check_means,
 };
@@ -40,9 +43,18 @@ struct Sample {
     loans: HashMap<LoanKey, [u64; VALUE_COUNT]>,
     /// The sum and the count of the positive amounts in `loans`.
     positive_amounts: [(i128, i128); VALUE_COUNT],
+    /// The rows that the query for the table's sample has returned, including those of earlier parts.
+    row_count: usize,
+    /// It has every loan of its part.
+    is_complete: bool,
 }
 
 impl Sample {
+    fn remove_loan(&mut self, key: LoanKey) {
+        self.set_loan(key, Default::default());
+        self.loans.remove(&key);
+    }
+
     fn set_loan(&mut self, key: LoanKey, amounts: [u64; VALUE_COUNT]) {
         let former = self.loans.insert(key, amounts).unwrap_or_default();
         for (index, (sum, count)) in self.positive_amounts.iter_mut().enumerate() {
@@ -56,8 +68,21 @@ impl Sample {
 #[derive(Default)]
 struct PartSamples {
     samples: Vec<Sample>,
-    /// They have the whole table, and a read finds each new loan's part.
-    gets_new_loans: bool,
+    /// Each read finds the part of each changed loan.
+    is_divided: bool,
+}
+
+/// Calls `add_line` for each row of `query`, which has one column.
+async fn read_lines(
+    connection: &Connection,
+    query: &str,
+    mut add_line: impl FnMut(&str),
+) -> Result<()> {
+    let mut lines = pin!(connection.start_copy(query).await?);
+    while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
+        add_line(&parse_id_line(&line)?);
+    }
+    Ok(())
 }
 
 /// Returns a sample for each name, expected means and query for IDs. A loan is only in the first that has it.
@@ -65,6 +90,7 @@ async fn read_samples(
     connection: &Connection,
     book: &Book,
     queries: impl Iterator<Item = (&String, ExpectedMeans, String)>,
+    is_complete: bool,
 ) -> Result<Vec<Sample>> {
     let mut samples = Vec::<Sample>::new();
     for (name, expected_means, query) in queries {
@@ -73,17 +99,83 @@ async fn read_samples(
             expected_means,
             loans: HashMap::new(),
             positive_amounts: Default::default(),
+            row_count: 0,
+            is_complete,
         };
-        let mut lines = pin!(connection.start_copy(&query).await?);
-        while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
-            let key = LoanKey::new(&parse_id_line(&line)?);
+        let add_loan = |loan_id: &str| {
+            let key = LoanKey::new(loan_id);
+            sample.row_count += 1;
             if samples.iter().all(|other| !other.loans.contains_key(&key)) {
                 sample.set_loan(key, book.get_loan_amounts(key));
             }
-        }
+        };
+        read_lines(connection, &query, add_loan).await?;
         samples.push(sample);
     }
     Ok(samples)
+}
+
+/// Replaces each of `samples` that has too few rows by one of all rows of its part, which can take a scan.
+/// `schema` is that of the change log, if any.
+async fn resample_small_parts(
+    connection: &Connection,
+    layout: &Layout,
+    book: &Book,
+    schema: Option<&str>,
+    branch_index: usize,
+    samples: &mut [Sample],
+) -> Result<()> {
+    let parts = &layout.branches[branch_index].parts;
+    let mut small_parts = Vec::new();
+    for (index, sample) in samples.iter().enumerate() {
+        if !sample.is_complete && sample.row_count < MIN_SAMPLE_ROW_COUNT {
+            let query = match schema {
+                Some(schema) => format!("SELECT {schema}.resample_part({branch_index}, {index})"),
+                None => parts[index].format_resample_query(),
+            };
+            let mut loan_ids = Vec::new();
+            read_lines(connection, &query, |id| loan_ids.push(id.to_owned())).await?;
+            small_parts.push((index, loan_ids));
+        }
+    }
+    let later_ids = (small_parts.iter().filter(|(index, _)| *index > 0))
+        .flat_map(|(_, loan_ids)| loan_ids.iter().map(|id| escape_literal(id)));
+    let later_ids = Vec::from_iter(later_ids).join(", ");
+    let mut first_part_indexes = HashMap::new();
+    if !later_ids.is_empty() {
+        let array = format!("ARRAY[{later_ids}]");
+        let format_lookup = |(index, subquery)| {
+            let [_, query] = format_queries_for_ids(layout, &format!("{array}::text[]"), subquery);
+            format!("SELECT {index}, * FROM ({query}) AS ids")
+        };
+        let strategy = ReadStrategy::AllLoans as u8;
+        let found = match schema {
+            Some(schema) => format!("{schema}.find_parts({branch_index}, {array}, {strategy})"),
+            None => {
+                let subqueries = parts.iter().map(|part| part.subquery.as_str());
+                let lookups = Vec::from_iter(subqueries.enumerate().map(format_lookup));
+                format!("({})", lookups.join(" UNION ALL "))
+            }
+        };
+        let query = format!(
+            "SELECT min(part_index) || ' ' || part_loan FROM {found} AS found (part_index, part_loan) GROUP BY part_loan"
+        );
+        let add_line = |line: &str| {
+            first_part_indexes.extend(line.split_once(' ').and_then(|(index, loan_id)| {
+                Some((LoanKey::new(loan_id), index.parse::<usize>().ok()?))
+            }))
+        };
+        read_lines(connection, &query, add_line).await?;
+    }
+    for (index, loan_ids) in small_parts {
+        let sample = &mut samples[index];
+        (sample.loans, sample.positive_amounts) = Default::default();
+        sample.is_complete = loan_ids.len() < MIN_SAMPLE_ROW_COUNT;
+        (loan_ids.iter().map(|id| LoanKey::new(id)))
+            .filter(|key| (first_part_indexes.get(key)).is_none_or(|first| *first >= index))
+            .for_each(|key| sample.set_loan(key, book.get_loan_amounts(key)));
+    }
+    Ok(())
 }
 
 /// By the index of the branch.
@@ -153,10 +245,14 @@ impl BranchSamples {
                     "cannot tell the UNION branches of {name} apart from others; if a privilege is missing, let the agent's role read all columns that the views read"
                 )
             };
-            let mut samples = match read_samples(connection, book, part_queries)
-                .await
-                .with_context(advice)
-            {
+            let is_complete = byte_count <= MAX_SAMPLE_BYTE_COUNT;
+            let read_parts = async {
+                let mut samples = read_samples(connection, book, part_queries, is_complete).await?;
+                let schema = strategy.map(|_| schema.as_str());
+                resample_small_parts(connection, layout, book, schema, index, &mut samples).await?;
+                anyhow::Ok(samples)
+            };
+            let mut samples = match read_parts.await.with_context(advice) {
                 // A role that can read the relation need not be able to run its text.
                 Err(error)
                     if error.is::<QueryError>() && !is_transient(&error) && !has_part_means =>
@@ -168,51 +264,48 @@ impl BranchSamples {
                 result => result?,
             };
             // A lookup of a loan's part cannot use the inlined views, so it would need a scan.
-            let gets_new_loans = byte_count <= MAX_SAMPLE_BYTE_COUNT
-                && (samples.len() <= 1 || strategy != Some(ReadStrategy::Inlined));
+            let is_divided = strategy != Some(ReadStrategy::Inlined)
+                && samples.iter().any(|sample| sample.is_complete);
             if samples.is_empty() {
                 let query = match strategy {
                     Some(_) => format!("SELECT {schema}.sample_branch({index}, {percentage})"),
                     None => branch.format_sample_query(&percentage),
                 };
-                let read = read_samples(connection, book, once((name, table_means, query)));
+                let queries = once((name, table_means, query));
+                let read = read_samples(connection, book, queries, is_complete);
                 samples = read.await.with_context(|| {
                     format!("cannot check the unit of the loans of {name}; let the agent's role read its columns in {}", branch.expression)
                 })?;
             }
             branches.push(PartSamples {
                 samples,
-                gets_new_loans,
+                is_divided,
             });
         }
         Ok(Self(branches))
     }
 
-    /// Lists the indexes of the branches for which [`Self::add_loan`] needs the part.
+    /// Lists the indexes of the branches for which [`Self::update_loan`] needs the part.
     pub fn list_divided_branches(&self) -> impl Iterator<Item = usize> {
-        (0..self.0.len())
-            .filter(|&index| self.0[index].gets_new_loans && self.0[index].samples.len() > 1)
+        (0..self.0.len()).filter(|&index| self.0[index].is_divided)
     }
 
-    /// Records that the changed loan `loan_id` is now of the part `part_index` of the branch `branch_index`.
-    pub fn add_loan(&mut self, branch_index: usize, part_index: usize, loan_id: &str) {
+    /// Takes the amounts of the changed loan `loan_id` from `book`. `parts` has the indexes of its branches and of its
+    /// part of each. For a branch that is not divided, that is part 0 if its table's row has changed.
+    pub fn update_loan(&mut self, loan_id: &str, parts: &[(usize, usize)], book: &Book) {
         let key = LoanKey::new(loan_id);
-        let branch = (self.0.get_mut(branch_index)).filter(|branch| branch.gets_new_loans);
-        let samples = branch.into_iter().flat_map(|branch| &mut branch.samples);
-        for (index, sample) in samples.enumerate() {
-            sample.set_loan(key, Default::default());
-            if index != part_index {
-                sample.loans.remove(&key);
+        for (branch_index, branch) in self.0.iter_mut().enumerate() {
+            let is_part_known = branch.is_divided || branch.samples.len() == 1;
+            for (index, sample) in branch.samples.iter_mut().enumerate() {
+                let is_listed = is_part_known && parts.contains(&(branch_index, index));
+                let is_sampled = sample.loans.contains_key(&key);
+                if is_sampled && branch.is_divided && !is_listed {
+                    sample.remove_loan(key);
+                } else if is_sampled || (is_listed && sample.is_complete) {
+                    sample.set_loan(key, book.get_loan_amounts(key));
+                }
             }
         }
-    }
-
-    /// Takes the amounts of the changed loan `loan_id` from `book`.
-    pub fn update_loan(&mut self, loan_id: &str, book: &Book) {
-        let key = LoanKey::new(loan_id);
-        (self.0.iter_mut().flat_map(|branch| &mut branch.samples))
-            .filter(|sample| sample.loans.contains_key(&key))
-            .for_each(|sample| sample.set_loan(key, book.get_loan_amounts(key)));
     }
 
     /// The error has no amount of the book.

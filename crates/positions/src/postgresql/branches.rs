@@ -16,6 +16,8 @@ use super::{
 
 /// Each part's query has the text of all others, so the server's time to parse them is quadratic.
 const MAX_PART_COUNT: usize = 32;
+/// A part with fewer rows in the sample of its table gets a sample of its own, of this many rows.
+pub const MIN_SAMPLE_ROW_COUNT: usize = 1000;
 
 /// The rows of a table that supply `loan_id` by one expression.
 pub struct Branch {
@@ -34,6 +36,17 @@ pub struct Part {
     pub name: String,
     /// The relation without the rows of other operands.
     pub subquery: String,
+}
+
+impl Part {
+    /// Returns a query for the IDs of [`MIN_SAMPLE_ROW_COUNT`] rows. The first in the table's order would be the oldest
+    /// loans, whose mean can be far lower.
+    pub fn format_resample_query(&self) -> String {
+        format!(
+            "SELECT source.loan_id::text FROM {} AS source ORDER BY hashtextextended(source.loan_id::text COLLATE \"C\", 0) LIMIT {MIN_SAMPLE_ROW_COUNT}",
+            self.subquery
+        )
+    }
 }
 
 impl Branch {

@@ -270,15 +270,19 @@ impl<'a> ChangeLog<'a> {
         format!("CASE WHEN false THEN false{cases} END")
     }
 
-    /// Returns the statements of the functions `sample_part` and `find_parts`.
-    fn format_part_statements(&self) -> [String; 2] {
+    /// Returns the statements of the functions `sample_part`, `resample_part` and `find_parts`.
+    fn format_part_statements(&self) -> [String; 3] {
         let id_type = &self.layout.columns.loan_id_type;
-        let [mut samples, mut lookups] = [const { String::new() }; 2];
+        let [mut samples, mut resamples, mut lookups] = [const { String::new() }; 3];
         for (branch_index, branch) in self.layout.branches.iter().enumerate() {
             for (index, part) in branch.parts.iter().enumerate() {
                 samples += &format!(
                     "\n    IF ($1, $2) = ({branch_index}, {index}) THEN RETURN QUERY {}; END IF;",
                     branch.format_part_query(part, "$3", id_type)
+                );
+                resamples += &format!(
+                    "\n    IF ($1, $2) = ({branch_index}, {index}) THEN RETURN QUERY {}; END IF;",
+                    part.format_resample_query()
                 );
                 let [each_loan, all_loans] =
                     format_queries_for_ids(self.layout, "$2", &part.subquery);
@@ -288,7 +292,7 @@ impl<'a> ChangeLog<'a> {
                 );
             }
         }
-        [samples, lookups]
+        [samples, resamples, lookups]
     }
 
     /// Returns the script that installs the change log, and lets `role` read it.
@@ -305,7 +309,7 @@ impl<'a> ChangeLog<'a> {
                 branch.format_sample_query("$2")
             )
         });
-        let [part_samples, part_lookups] = self.format_part_statements();
+        let [part_samples, part_resamples, part_lookups] = self.format_part_statements();
         let column_count = layout.columns.cells.len() + 2;
         let join_columns = |format_column: fn(usize) -> String| {
             Vec::from_iter((1..=column_count).map(format_column)).join(", ")
@@ -363,6 +367,7 @@ impl<'a> ChangeLog<'a> {
                 ),
                 ("branch_samples", &String::from_iter(branch_samples)),
                 ("part_samples", &part_samples),
+                ("part_resamples", &part_resamples),
                 ("part_lookups", &part_lookups),
                 ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ("retention_seconds", &CHANGE_RETENTION.as_secs().to_string()),

@@ -66,8 +66,8 @@ pub struct Cursor {
 pub struct Changes {
     snapshot: String,
     rows: Vec<SimpleQueryRow>,
-    /// The indexes of a `UNION` branch and of its part, and the ID of a changed loan of that part.
-    branch_loans: Vec<(usize, usize, String)>,
+    /// By the ID of a changed loan, the indexes of its `UNION` branches and of its part of each.
+    branch_loans: HashMap<String, Vec<(usize, usize)>>,
     control: Option<Control>,
     started_at: Instant,
 }
@@ -146,7 +146,7 @@ impl Cursor {
             "a table, a view, a trigger, the date or the server has changed"
         );
         let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
-        let (mut subtotal, mut branch_loans) = (None, Vec::new());
+        let (mut subtotal, mut branch_loans) = (None, HashMap::<_, Vec<_>>::new());
         for row in all_rows {
             match row.get(0) {
                 Some("loan") => rows.push(row),
@@ -156,7 +156,8 @@ impl Cursor {
                     else {
                         bail!("the server returned an invalid branch");
                     };
-                    branch_loans.push((index.parse()?, part_index.parse()?, loan_id.into()));
+                    (branch_loans.entry(loan_id.into()).or_default())
+                        .push((index.parse()?, part_index.parse()?));
                 }
                 Some("damaged") => {
                     tracing::error!(
@@ -216,10 +217,6 @@ impl Cursor {
 
     /// `changes` must have been read with this cursor or an earlier one. After an error, `book` is unusable.
     pub fn apply_changes(&mut self, changes: &Changes, book: &mut Book) -> Result<()> {
-        for (branch_index, part_index, loan_id) in &changes.branch_loans {
-            self.branch_samples
-                .add_loan(*branch_index, *part_index, loan_id);
-        }
         for (loan_id, mut rows) in changes.group_rows() {
             self.unusable_amounts.remove_loan(loan_id);
             let mut loan_rows = Vec::new();
@@ -232,7 +229,8 @@ impl Cursor {
                 loan_rows.push(row);
             }
             book.replace_loan(loan_id, &loan_rows)?;
-            self.branch_samples.update_loan(loan_id, book);
+            let parts = (changes.branch_loans.get(loan_id)).map_or(&[][..], Vec::as_slice);
+            self.branch_samples.update_loan(loan_id, parts, book);
         }
         ensure!(!book.is_empty(), "the relation has no rows");
         if let Some(control) = &changes.control {

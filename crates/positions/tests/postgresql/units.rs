@@ -271,14 +271,86 @@ fn wrong_unit_in_a_union_that_supplies_no_loan_id_is_refused() {
     assert_contains(&error, "may have another unit");
 }
 
+/// Returns a server with `rows` over 6,000 loans. Each takes a page, and the table's sample has a sixth of the pages.
+fn start_large_server(rows: &str) -> Server {
+    let server = start_united_server(100);
+    let rows = rows.replace('*', "id, borrower, balance, payment");
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD filler text; ALTER TABLE loans ALTER filler SET STORAGE PLAIN; DELETE FROM loans;
+         INSERT INTO loans SELECT id, '200000001', 400000, 4000, repeat('x', 5000) FROM generate_series(1, 6000) AS id; {}",
+        define_views(&format!("({rows}) l"))
+    ));
+    server.install_change_log(MEANS).unwrap();
+    server
+}
+
 #[test]
-#[should_panic(expected = "SOURCE11: an unsampled branch with a wrong unit is accepted")]
 fn wrong_unit_in_a_small_branch_of_a_large_table_is_refused() {
-    // Each row takes a page, and the sample has a sixth of the pages.
-    let statements = "ALTER TABLE loans ADD filler text; ALTER TABLE loans ALTER filler SET STORAGE PLAIN; DELETE FROM loans;
-        INSERT INTO loans SELECT id, '200000001', 400000, 4000, repeat('x', 5000) FROM generate_series(1, 6000) AS id";
-    let rows = PRODUCTS.replace('*', "id, borrower, balance, payment");
-    let error = check_rows(statements, &rows)
-        .expect_err("SOURCE11: an unsampled branch with a wrong unit is accepted");
-    assert_contains(&error, WRONG_PART_UNIT);
+    let server = start_large_server(PRODUCTS);
+    for mode in [FOLLOW, SNAPSHOTS] {
+        let error = (server.check_database(&format!("{mode}{MEANS}")))
+            .expect_err("an unsampled branch with a wrong unit is accepted");
+        assert_contains(&error, WRONG_PART_UNIT);
+        let report = server.check_database(&format!("{mode}{MEANS}{PART_MEANS}"));
+        assert!(!report.unwrap().contains("one mean covers"));
+    }
+}
+
+#[test]
+fn correct_branches_of_a_large_table_are_accepted() {
+    let server = start_large_server("SELECT * FROM loans");
+    // The oldest loans are nearly repaid, and only they have co-borrowers. Each ID needs escapes.
+    let id = r"E' a''\\, ' || id AS id";
+    let rows = format!(
+        "(SELECT {id}, borrower, balance, payment FROM loans WHERE id <= 3000
+          UNION ALL SELECT {id}, borrower, balance, payment FROM loans WHERE id > 3000
+          UNION ALL SELECT {id}, '{DEBTOR}', balance, payment FROM loans WHERE id <= 50) l"
+    );
+    let control = format_totals("loans");
+    server.run_sql(&format!(
+        "UPDATE loans SET balance = 4000, payment = 40 WHERE id <= 1500; CLUSTER loans USING loans_pkey;
+         {} DELETE FROM totals; INSERT INTO totals {control}; UPDATE totals SET row_count = 6050; {USE_STORED_TOTALS}",
+        define_view(&rows)
+    ));
+    server.install_change_log(MEANS).unwrap();
+    let count_query = "SELECT count(*) FROM bulwark.resample_part(0, 2)";
+    assert_eq!(server.run_sql(count_query), "50");
+    for mode in [FOLLOW, SNAPSHOTS] {
+        let report = server.check_database(&format!("{mode}{MEANS}")).unwrap();
+        assert!(!report.contains("one mean covers"), "{report}");
+    }
+}
+
+#[test]
+fn small_branch_of_a_large_table_that_gets_a_wrong_unit_is_refused_at_once() {
+    let server = start_large_server(PRODUCTS);
+    server.run_sql("DELETE FROM loans WHERE id <= 10");
+    let source = server.open_source(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(
+        &ADD_CARDS
+            .replace("cards", "loans")
+            .replace("4000, 40", "400000, 4000"),
+    );
+    source.assert_refused(WRONG_PART_UNIT);
+}
+
+#[test]
+fn loan_that_leaves_a_branch_leaves_its_mean() {
+    let server = start_united_server(100);
+    server.run_sql(&format!(
+        "INSERT INTO cards SELECT id, '{APPLICANT}', 4000, 40 FROM generate_series(101, 130) AS id; {}",
+        define_views("(TABLE loans UNION ALL SELECT * FROM cards WHERE payment > 0) l")
+    ));
+    let settings = format!("{MEANS}{CARD_MEANS}");
+    server.install_change_log(&settings).unwrap();
+    server.run_sql("ALTER ROLE bulwark SET log_statement = 'all'");
+    let source = server.open_source(&settings);
+    source.assert_balance(APPLICANT, 120_000);
+    let snapshot_count = count_snapshots(&server);
+    server.run_sql(
+        "INSERT INTO loans SELECT id, borrower, 400000, 4000 FROM cards WHERE id <= 110; UPDATE cards SET payment = 0 WHERE id <= 110",
+    );
+    source.assert_balance(APPLICANT, 4_080_000);
+    assert_eq!(count_snapshots(&server), snapshot_count);
 }

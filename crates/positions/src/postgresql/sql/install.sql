@@ -182,6 +182,13 @@ LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp A
 BEGIN{part_samples}
 END $bulwark$;
 
+-- A sample of all loans of the part $2 of the branch $1, for a part of which that function returns too few.
+CREATE OR REPLACE FUNCTION {schema}.resample_part(int, int) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+#variable_conflict use_column
+BEGIN{part_resamples}
+END $bulwark$;
+
 -- Which of the loans $2 each part of the branch $1 has. $3 selects the query, as for read_changes.
 CREATE OR REPLACE FUNCTION {schema}.find_parts(int, text[], int) RETURNS TABLE (part_index int, part_loan text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
@@ -249,11 +256,11 @@ INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
 REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
     {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.sample_part, {schema}.find_parts,
-    {schema}.prune_changes FROM PUBLIC;
+    {schema}.resample_part, {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
     {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.sample_part, {schema}.find_parts,
-    {schema}.prune_changes, {schema}.get_fingerprint TO {role};
+    {schema}.resample_part, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;
