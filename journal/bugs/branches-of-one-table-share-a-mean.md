@@ -19,11 +19,9 @@ The server so evaluates the branch's condition, wherever that is. A loan counts 
 **Tests.** `wrong_unit_in_one_of_two_branches_of_one_table_is_refused` was the expected failure. Three more tests of `units` cover nested views, joins, `WITH`, new loans and privileges. All four fail without the division.
 
 **A model tester's four further shapes.** Rows that a branch omits diluted its mean, so a table's sole branch is now rewritten too. Two views with one name made the text invalid, so the server now reads those itself. Each has a test in `units`, which was not run without its fix.
-The other two are open, with expected failures, and no fix was built. A small branch misses the sample of a large table: a sample of each branch's own rows needs a full pass, and must exclude the loans of earlier branches.
-A joined `UNION` supplies no `loan_id`: checking it needs the lineage of the amounts, or a `UNION` of holders would refuse correct books.
+The other two are [a small branch of a large table](small-branch-misses-sample.md) and [a joined `UNION`](joined-union-hides-unit.md). The first shape also [refused a correct book](correct-union-book-refused.md).
 
 **Open.** With snapshots alone and no privilege on the tables, the server shows the role the same rows for one branch and for two. Over 32 branches of one table, and those within a materialized view, also share a mean.
-In a table of over 8 MB, or with inlined reads, a new loan joins its branch's mean at the next snapshot.
 
-**Cost.** A snapshot runs one query for each such branch, and so does a read with changes if the table has up to 8 MB. In one run on one busy core, two branches of 600,000 loans took 2.9 s instead of 1.9 s without any check of units, and 8.1 s instead of 6.8 s with a grouped join.
+**Cost.** A snapshot runs one query for each such branch, and so does a read with changes if one's sample is complete. In one run on one busy core, two branches of 600,000 loans took 2.9 s instead of 1.9 s without any check of units, and 8.1 s instead of 6.8 s with a grouped join.
 A product whose loans are over ten times smaller or larger needs its own means, as in another table: it has the rows of a wrong unit.

@@ -23,7 +23,7 @@ A state `Expired` in each claim was rejected: it is removed a minute later, and 
 
 **Tests.** `holds/expiries.rs`. Its six passing tests failed with the stored clocks, the retired clocks and the new test of a funding disabled. On processes, a restore of the shard with a restart of every agent gave 200 for the funding before the fix, and 404 after it.
 
-**A regression**, found by a model tester: after a stop, an overdue claim blocked the funding of a smaller renewal. It is now left to expire. Test: `smaller_renewal_is_funded_while_a_gap_extends_the_first_claim`.
+**A regression**, found by a model tester: after a stop, an overdue claim blocked the funding of a smaller renewal. It has [its own entry](renewed-hold-unfundable-after-stop.md).
 
 **Open.** A hold still counts again if no file has its expiry. No process can tell that gap from a step of the clocks, in which the hold must count. Storing the clock ahead of time would cover a crash, and end holds early.
 

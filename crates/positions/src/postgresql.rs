@@ -3,6 +3,7 @@
 //! Invariant: a lookup answers from a validated copy of the whole relation. In the mode `follow`, that copy
 //! has every transaction that was committed before the lookup. Otherwise it is at most `max_age_seconds` old.
 
+mod amount_operands;
 mod barrier;
 mod branch_samples;
 mod branches;

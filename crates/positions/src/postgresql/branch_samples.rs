@@ -266,7 +266,7 @@ impl BranchSamples {
             // A lookup of a loan's part cannot use the inlined views, so it would need a scan.
             let is_divided = strategy != Some(ReadStrategy::Inlined)
                 && samples.iter().any(|sample| sample.is_complete);
-            if samples.is_empty() {
+            if samples.is_empty() && !branch.is_whole_relation {
                 let query = match strategy {
                     Some(_) => format!("SELECT {schema}.sample_branch({index}, {percentage})"),
                     None => branch.format_sample_query(&percentage),

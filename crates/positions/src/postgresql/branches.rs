@@ -1,11 +1,12 @@
 //! The `UNION` branches of a relation. A loan is of the branch whose table supplies its `loan_id`, and of the first
-//! such part of the relation that returns it.
+//! such part of the relation that returns it. A `UNION` that supplies the balance divides a branch into parts too.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 
 use super::{
+    amount_operands::list_column_paths,
     catalog::{Dependency, ObjectKind, Relation},
     connection::Connection,
     definitions::Definitions,
@@ -14,6 +15,7 @@ use super::{
     union_operands::{Operand, UnionViews},
 };
 
+const BALANCE_COLUMNS: [&str; 2] = ["balance_cents", "balance_dollars"];
 /// Each part's query has the text of all others, so the server's time to parse them is quadratic.
 const MAX_PART_COUNT: usize = 32;
 /// A part with fewer rows in the sample of its table gets a sample of its own, of this many rows.
@@ -28,6 +30,8 @@ pub struct Branch {
     quoted_table_name: String,
     /// The operands of a `UNION` that share this branch, unless their text is unknown or they are too many.
     pub parts: Vec<Part>,
+    /// It supplies every `loan_id`, so its mean is the book's.
+    pub is_whole_relation: bool,
 }
 
 /// One of the operands that share a [`Branch`].
@@ -50,7 +54,7 @@ impl Part {
 }
 
 impl Branch {
-    /// Returns no branch for a relation whose `loan_id` has a single origin. Needs a transaction.
+    /// Returns no branch for a relation whose `loan_id` and balance have a single origin. Needs a transaction.
     pub async fn list(
         connection: &Connection,
         definitions: &Definitions,
@@ -59,9 +63,40 @@ impl Branch {
     ) -> Result<Vec<Self>> {
         let mut lineage = Lineage::new(definitions);
         let origin = lineage.add_loan_relation(relation.oid)?;
-        let mut branches = BTreeMap::<_, (_, Vec<(usize, &[Operand])>)>::new();
+        // A virtual column of a table is not listed.
+        let balance = (definitions.columns.iter()).find(|column| {
+            column.relation_oid == relation.oid && BALANCE_COLUMNS.contains(&&*column.name)
+        });
+        let (balance_name, mut balance_paths) = match balance {
+            Some(column) => (
+                &*column.name,
+                list_column_paths(definitions, relation.oid, column.number)?,
+            ),
+            None => Default::default(),
+        };
+        let is_whole_relation = origin.0.len() == 1;
+        if is_whole_relation && balance_paths.len() <= 1 {
+            return Ok(Vec::new());
+        }
+        let objects = (dependencies.iter())
+            .filter(|object| object.kind == ObjectKind::View && !object.is_copied);
+        let views = read_relation_texts(connection, &Vec::from_iter(objects)).await?;
+        let views = UnionViews::new(definitions, views);
+        let format_branch = |operands: &[Operand]| {
+            (views.format_branch(&relation.name, operands))
+                .filter(|text| !text.contains(DOLLAR_QUOTE))
+        };
+        if balance_paths.len() > MAX_PART_COUNT
+            || balance_paths
+                .iter()
+                .any(|path| format_branch(path).is_none())
+        {
+            balance_paths.clear();
+        }
+        // Each path has its number, its operands, and whether it is that of the balance.
+        let mut branches = BTreeMap::<_, (_, Vec<(usize, &[Operand], bool)>)>::new();
         let mut operand_counts = BTreeMap::new();
-        for term in origin.list_terms().filter(|_| origin.0.len() > 1) {
+        for term in origin.list_terms() {
             let Some(table) = dependencies.iter().find(|object| {
                 object.oid == lineage.table_oids[term.scan_index]
                     && matches!(object.kind, ObjectKind::Table | ObjectKind::LogicalReplica)
@@ -70,31 +105,41 @@ impl Branch {
             };
             let key = (table.to_string(), term.expression.clone());
             let (_, paths) = branches.entry(key).or_insert((table, Vec::new()));
-            // Both sides of `EXCEPT` or `INTERSECT` have one path.
-            if paths.iter().all(|path| path.1 != term.union_operands) {
-                let count = operand_counts.entry(table.oid).or_default();
-                *count += 1;
-                paths.push((*count, &term.union_operands));
+            let mut term_paths =
+                Vec::from_iter(balance_paths.iter().filter(|path| {
+                    (term.union_operands.iter()).all(|operand| path.contains(operand))
+                }));
+            let is_joined = term_paths.len() > 1;
+            if !is_joined {
+                term_paths = vec![&term.union_operands];
+            }
+            for operands in term_paths {
+                // Both sides of `EXCEPT` or `INTERSECT` have one path.
+                if paths.iter().all(|path| path.1 != operands) {
+                    let count = operand_counts.entry(table.oid).or_default();
+                    *count += 1;
+                    paths.push((*count, operands, is_joined));
+                }
             }
         }
+        branches.retain(|_, (_, paths)| !is_whole_relation || paths.len() > 1);
         let min_path_count = 1 + usize::from(origin.0.len() > MAX_PART_COUNT);
         let is_divided = |path_count| (min_path_count..=MAX_PART_COUNT).contains(&path_count);
-        let mut views = Vec::new();
-        if branches.values().any(|(_, paths)| is_divided(paths.len())) {
-            let objects = (dependencies.iter())
-                .filter(|object| object.kind == ObjectKind::View && !object.is_copied);
-            views = read_relation_texts(connection, &Vec::from_iter(objects)).await?;
-        }
-        let views = UnionViews::new(definitions, views);
         let branches = (branches.into_iter()).map(|((table_name, expression), (table, paths))| {
-            let build_part = |&(number, operands)| {
+            let build_part = |&(number, operands, is_joined)| {
+                let subquery = format_branch(operands)?;
                 Some(Part {
                     name: match paths.len() {
                         1 => table_name.clone(),
                         _ => format!("{table_name}#{number}"),
                     },
-                    subquery: (views.format_branch(&relation.name, operands))
-                        .filter(|text| !text.contains(DOLLAR_QUOTE))?,
+                    // An outer join keeps the loans of the other operands, without a balance.
+                    subquery: match is_joined {
+                        true => format!(
+                            "(SELECT loan_id FROM {subquery} AS part WHERE {balance_name}::numeric > 0)"
+                        ),
+                        false => subquery,
+                    },
                 })
             };
             let parts = (paths.iter().filter(|_| is_divided(paths.len())))
@@ -102,6 +147,7 @@ impl Branch {
                 .collect::<Option<_>>();
             Self {
                 parts: parts.unwrap_or_default(),
+                is_whole_relation,
                 table_name,
                 expression,
                 table_oid: table.oid,

@@ -26,7 +26,7 @@ pub const RTE_GROUP: u32 = 9;
 const JOIN_INNER: u32 = 0;
 const JOIN_LEFT: u32 = 1;
 const JOIN_RIGHT: u32 = 3;
-const SETOP_UNION: u32 = 1;
+pub const SETOP_UNION: u32 = 1;
 /// The columns of a query that sets any other field, such as `limitCount` or `groupingSets`, have no terms.
 const KNOWN_QUERY_FIELDS: &str = "canSetTag commandType constraintDeps cteList distinctClause groupClause hasAggs hasDistinctOn \
     hasGroupRTE hasRecursive hasSubLinks hasTargetSRFs hasWindowFuncs havingQual jointree rtable rteperminfos setOperations \

@@ -184,6 +184,6 @@ impl<'a> Search<'a> {
     }
 }
 
-fn remove_scopes<'a, 'b>(scopes: &'a [&'b Node], level_count: usize) -> &'a [&'b Node] {
+pub fn remove_scopes<'a, 'b>(scopes: &'a [&'b Node], level_count: usize) -> &'a [&'b Node] {
     &scopes[..scopes.len().saturating_sub(level_count)]
 }

@@ -260,15 +260,88 @@ fn branches_of_views_with_equal_names_have_their_own_means() {
     assert_contains(&result.unwrap_err(), WRONG_PART_UNIT);
 }
 
+/// Returns the rows with the IDs of `loans`, and the amounts of `union` by `join`.
+fn format_joined_rows(join: &str, union: &str) -> String {
+    format!(
+        "(SELECT id, loans.borrower, coalesce(u.balance, 0) AS balance, u.payment FROM loans {join} {union} u USING (id)) l"
+    )
+}
+
 #[test]
-#[should_panic(expected = "SOURCE11: a joined branch with a wrong unit is accepted")]
 fn wrong_unit_in_a_union_that_supplies_no_loan_id_is_refused() {
-    let rows = format!(
-        "SELECT loans.id, u.borrower, u.balance, u.payment FROM loans JOIN ({PRODUCTS}) u ON u.id = loans.id"
-    );
-    let error = check_rows("SELECT", &rows)
-        .expect_err("SOURCE11: a joined branch with a wrong unit is accepted");
-    assert_contains(&error, "may have another unit");
+    let server = start_united_server(100);
+    server.run_sql(&format!("CREATE VIEW united AS {PRODUCTS}"));
+    for rows in [
+        format_joined_rows("JOIN", &format!("({PRODUCTS})")),
+        format_joined_rows("LEFT JOIN", "united"),
+        format_joined_rows(
+            "JOIN",
+            "(WITH w AS (TABLE united) SELECT id, balance, payment FROM w GROUP BY 1, 2, 3)",
+        ),
+        format!(
+            "(SELECT * FROM {} UNION ALL SELECT id, borrower, balance, payment FROM cards) l",
+            format_joined_rows("JOIN", "united")
+        ),
+    ] {
+        server.run_sql(&define_views(&rows));
+        server.install_change_log(MEANS).unwrap();
+        for mode in [FOLLOW, SNAPSHOTS] {
+            let result = server.check_database(&format!("{mode}{MEANS}"));
+            assert_contains(&result.expect_err(&rows), WRONG_PART_UNIT);
+            let result = server.check_database(&format!("{mode}{MEANS}{PART_MEANS}"));
+            result.expect(&rows);
+        }
+    }
+}
+
+#[test]
+fn joined_branch_that_gets_a_wrong_unit_after_the_snapshot_is_refused_at_once() {
+    let server = start_united_server(100);
+    let union = "(SELECT * FROM loans WHERE id <= 100 UNION ALL TABLE cards)";
+    server.run_sql(&define_views(&format_joined_rows("JOIN", union)));
+    server.install_change_log(MEANS).unwrap();
+    let source = server.open_source(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    let add_cards = ADD_CARDS.replace("1, 10", "101, 110");
+    server.run_sql(&format!(
+        "{}; {add_cards}",
+        add_cards.replace("cards", "loans")
+    ));
+    source.assert_refused(WRONG_PART_UNIT);
+}
+
+#[test]
+fn joined_union_that_supplies_no_whole_balance_needs_no_means() {
+    let server = start_united_server(100);
+    server.run_sql("UPDATE loans SET balance = 4000, payment = 40 WHERE id <= 10");
+    let split = "(SELECT * FROM loans WHERE id > 10 UNION ALL SELECT * FROM loans WHERE id <= 10)";
+    for (columns, union) in [
+        ("u.borrower, loans.balance", split.to_owned()),
+        (
+            "loans.borrower, loans.balance * sign(u.payment) AS balance",
+            split.to_owned(),
+        ),
+        (
+            "loans.borrower, u.balance",
+            format!("(SELECT id, sum(balance) AS balance FROM {split} s GROUP BY id)"),
+        ),
+    ] {
+        let rows =
+            format!("(SELECT id, {columns}, loans.payment FROM loans JOIN {union} u USING (id)) l");
+        server.run_sql(&define_views(&rows));
+        server.install_change_log(MEANS).unwrap();
+        server.check_database(MEANS).expect(&rows);
+    }
+}
+
+#[test]
+fn correct_joined_union_needs_no_privilege_on_its_tables() {
+    let server = start_united_server(100);
+    let union = format!("({})", PRODUCTS.replace(" / 100", ""));
+    server.run_sql(&define_views(&format_joined_rows("JOIN", &union)));
+    server.run_sql("REVOKE ALL ON loans FROM bulwark");
+    let report = server.check_database(&format!("{SNAPSHOTS}{MEANS}"));
+    assert_contains(&report.unwrap(), "note: one mean covers several branches");
 }
 
 /// Returns a server with `rows` over 6,000 loans. Each takes a page, and the table's sample has a sixth of the pages.
@@ -353,4 +426,43 @@ fn loan_that_leaves_a_branch_leaves_its_mean() {
     );
     source.assert_balance(APPLICANT, 4_080_000);
     assert_eq!(count_snapshots(&server), snapshot_count);
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: a summed branch with a wrong unit is accepted")]
+fn wrong_unit_in_a_joined_union_that_is_summed_is_refused() {
+    let union = format!(
+        "(SELECT id, sum(balance) AS balance, sum(payment) AS payment FROM ({PRODUCTS}) p GROUP BY id)"
+    );
+    let rows = format!("SELECT * FROM {}", format_joined_rows("JOIN", &union));
+    let error = check_rows("SELECT", &rows)
+        .expect_err("SOURCE11: a summed branch with a wrong unit is accepted");
+    assert_contains(&error, WRONG_PART_UNIT);
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: a new branch with a wrong unit is accepted")]
+fn branch_with_inlined_reads_that_gets_a_wrong_unit_is_refused_at_once() {
+    let server = start_united_server(3000);
+    let rows = format!(
+        "(SELECT 'L' || id AS id, borrower, balance, payment FROM ({PRODUCTS}) p
+          JOIN (SELECT loan, count(*) FROM entries GROUP BY loan) e ON loan = id) l"
+    );
+    server.run_sql(&format!(
+        "CREATE TABLE entries AS SELECT id AS loan FROM loans; CREATE INDEX ON entries (loan); CREATE INDEX ON loans (('L' || id));
+         DELETE FROM loans WHERE id <= 10; ANALYZE; {}",
+        define_views(&rows)
+    ));
+    server.install_change_log(MEANS).unwrap();
+    let source = server.open_source(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "INSERT INTO loans SELECT id, '{APPLICANT}', 400000, 4000 FROM generate_series(1, 10) AS id"
+    ));
+    assert_ne!(
+        source.read_balance(APPLICANT),
+        Ok(40_000),
+        "SOURCE11: a new branch with a wrong unit is accepted"
+    );
+    source.assert_refused(WRONG_PART_UNIT);
 }

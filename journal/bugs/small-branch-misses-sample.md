@@ -1,0 +1,22 @@
+# A small UNION branch of a large table missed the sample (SOURCE11)
+
+**Found by** an independent model tester.
+
+**Symptom.** Beside 500,000 mortgages of the same table, 100 business loans were in dollars in both views. The book was accepted, and a debtor was approved. Release 28eb9ef9 does the same.
+
+**Cause.** The sample took 8 MB of the table's pages before the branch's condition, and a branch with under ten amounts is not checked.
+
+**Fix.** A branch with under 1,000 rows in that sample gets one of its own: the 1,000 rows with the least hash of their ID, or all. One lookup of those IDs then removes the loans of earlier branches, so a branch of co-borrowers still needs no means.
+A branch whose sample is complete gets its new loans at each read, as in a small table.
+
+| Option | Why not (none was built) |
+|---|---|
+| The branch's first 1,000 rows | The oldest loans can be nearly repaid, which refuses a correct book |
+| `EXCEPT` the earlier branches | It hashes or sorts the whole book for each small branch |
+| A column with the branch in the snapshot's own query | The book would come from rewritten text, which a role may be unable to run |
+
+**Tests.** `wrong_unit_in_a_small_branch_of_a_large_table_is_refused` was the expected failure. `small_branch_of_a_large_table_that_gets_a_wrong_unit_is_refused_at_once` covers reads, and `correct_branches_of_a_large_table_are_accepted` the opposite error.
+
+**Cost.** COST
+
+**Open.** With inlined reads, finding a loan's branch needs a scan, so a new loan of a table with several branches joins its mean at the next snapshot.
