@@ -9,6 +9,6 @@
 **Fix.** A snapshot applies the branch's condition. That left the reads, which still added each changed row of the table to the branch, so the book was discarded and copied again.
 Each read now asks the server for the branch of each changed loan, and a loan that leaves a branch leaves its mean.
 
-**Test.** `loan_that_leaves_a_branch_leaves_its_mean` requires the right answer without a new snapshot, and then a valid snapshot. RESULT
+**Test.** `loan_that_leaves_a_branch_leaves_its_mean` requires the right answer without a new snapshot, and then a valid snapshot. It fails without the fix of the reads.
 
-**Cost.** A read with changes runs one more lookup for each branch of a table that has a complete sample. With inlined reads, or in a table with no complete sample, a sampled loan that changes its branch can still cause one snapshot.
+**Cost.** A read with changes runs one more lookup for each branch of a table that has a complete sample. Unless reads go by single loans, or in a table with no complete sample, a sampled loan that changes its branch can still cause one snapshot.

@@ -15,8 +15,8 @@ A branch whose sample is complete gets its new loans at each read, as in a small
 | `EXCEPT` the earlier branches | It hashes or sorts the whole book for each small branch |
 | A column with the branch in the snapshot's own query | The book would come from rewritten text, which a role may be unable to run |
 
-**Tests.** `wrong_unit_in_a_small_branch_of_a_large_table_is_refused` was the expected failure. `small_branch_of_a_large_table_that_gets_a_wrong_unit_is_refused_at_once` covers reads, and `correct_branches_of_a_large_table_are_accepted` the opposite error.
+**Tests.** `wrong_unit_in_a_small_branch_of_a_large_table_is_refused` was the expected failure. `small_branch_of_a_large_table_that_gets_a_wrong_unit_is_refused_at_once` covers reads. Both fail without the fix. See `correct_branches_of_a_large_table_are_accepted` for the opposite error.
 
 **Cost.** COST
 
-**Open.** With inlined reads, finding a loan's branch needs a scan, so a new loan of a table with several branches joins its mean at the next snapshot.
+**Open.** Unless reads go by single loans, finding a loan's branch can need a scan. With inlined reads, or in a large table, a new loan of a table with several branches then joins its mean at the next snapshot. `branch_with_inlined_reads_that_gets_a_wrong_unit_is_refused_at_once` is the expected failure.

@@ -116,12 +116,12 @@ async fn read_samples(
 }
 
 /// Replaces each of `samples` that has too few rows by one of all rows of its part, which can take a scan.
-/// `schema` is that of the change log, if any.
+/// `change_log` is its schema and its strategy, if there is one.
 async fn resample_small_parts(
     connection: &Connection,
     layout: &Layout,
     book: &Book,
-    schema: Option<&str>,
+    change_log: Option<(&str, ReadStrategy)>,
     branch_index: usize,
     samples: &mut [Sample],
 ) -> Result<()> {
@@ -129,8 +129,10 @@ async fn resample_small_parts(
     let mut small_parts = Vec::new();
     for (index, sample) in samples.iter().enumerate() {
         if !sample.is_complete && sample.row_count < MIN_SAMPLE_ROW_COUNT {
-            let query = match schema {
-                Some(schema) => format!("SELECT {schema}.resample_part({branch_index}, {index})"),
+            let query = match change_log {
+                Some((schema, _)) => {
+                    format!("SELECT {schema}.resample_part({branch_index}, {index})")
+                }
                 None => parts[index].format_resample_query(),
             };
             let mut loan_ids = Vec::new();
@@ -144,16 +146,17 @@ async fn resample_small_parts(
     let mut first_part_indexes = HashMap::new();
     if !later_ids.is_empty() {
         let array = format!("ARRAY[{later_ids}]");
-        let format_lookup = |(index, subquery)| {
-            let [_, query] = format_queries_for_ids(layout, &format!("{array}::text[]"), subquery);
+        let format_lookup = |(index, part)| {
+            let [_, query] = format_queries_for_ids(layout, &format!("{array}::text[]"), part);
             format!("SELECT {index}, * FROM ({query}) AS ids")
         };
-        let strategy = ReadStrategy::AllLoans as u8;
-        let found = match schema {
-            Some(schema) => format!("{schema}.find_parts({branch_index}, {array}, {strategy})"),
+        let found = match change_log {
+            Some((schema, strategy)) => format!(
+                "{schema}.find_parts({branch_index}, {array}, {})",
+                strategy as u8
+            ),
             None => {
-                let subqueries = parts.iter().map(|part| part.subquery.as_str());
-                let lookups = Vec::from_iter(subqueries.enumerate().map(format_lookup));
+                let lookups = Vec::from_iter(parts.iter().enumerate().map(format_lookup));
                 format!("({})", lookups.join(" UNION ALL "))
             }
         };
@@ -248,8 +251,9 @@ impl BranchSamples {
             let is_complete = byte_count <= MAX_SAMPLE_BYTE_COUNT;
             let read_parts = async {
                 let mut samples = read_samples(connection, book, part_queries, is_complete).await?;
-                let schema = strategy.map(|_| schema.as_str());
-                resample_small_parts(connection, layout, book, schema, index, &mut samples).await?;
+                let change_log = strategy.map(|strategy| (schema.as_str(), strategy));
+                resample_small_parts(connection, layout, book, change_log, index, &mut samples)
+                    .await?;
                 anyhow::Ok(samples)
             };
             let mut samples = match read_parts.await.with_context(advice) {
@@ -263,9 +267,12 @@ impl BranchSamples {
                 }
                 result => result?,
             };
-            // A lookup of a loan's part cannot use the inlined views, so it would need a scan.
-            let is_divided = strategy != Some(ReadStrategy::Inlined)
-                && samples.iter().any(|sample| sample.is_complete);
+            // With the other strategies, the lookup of a loan's part can need a scan for each part.
+            let is_divided = match strategy {
+                Some(ReadStrategy::EachLoan) => samples.iter().any(|sample| sample.is_complete),
+                Some(ReadStrategy::AllLoans) => is_complete && samples.len() > 1,
+                Some(ReadStrategy::Inlined) | None => false,
+            };
             if samples.is_empty() && !branch.is_whole_relation {
                 let query = match strategy {
                     Some(_) => format!("SELECT {schema}.sample_branch({index}, {percentage})"),

@@ -38,8 +38,10 @@ pub struct Branch {
 pub struct Part {
     /// The table's name, `#`, and the operand's position among those of that table, from 1. A sole part has the table's name.
     pub name: String,
+    /// Starts each query. The planner would not join a subquery with a `WITH` clause by its indexes.
+    pub with_clause: String,
     /// The relation without the rows of other operands.
-    pub subquery: String,
+    pub relation: String,
 }
 
 impl Part {
@@ -47,8 +49,8 @@ impl Part {
     /// loans, whose mean can be far lower.
     pub fn format_resample_query(&self) -> String {
         format!(
-            "SELECT source.loan_id::text FROM {} AS source ORDER BY hashtextextended(source.loan_id::text COLLATE \"C\", 0) LIMIT {MIN_SAMPLE_ROW_COUNT}",
-            self.subquery
+            "{} SELECT source.loan_id::text FROM {} AS source ORDER BY hashtextextended(source.loan_id::text COLLATE \"C\", 0) LIMIT {MIN_SAMPLE_ROW_COUNT}",
+            self.with_clause, self.relation
         )
     }
 }
@@ -84,7 +86,7 @@ impl Branch {
         let views = UnionViews::new(definitions, views);
         let format_branch = |operands: &[Operand]| {
             (views.format_branch(&relation.name, operands))
-                .filter(|text| !text.contains(DOLLAR_QUOTE))
+                .filter(|texts| !texts.concat().contains(DOLLAR_QUOTE))
         };
         if balance_paths.len() > MAX_PART_COUNT
             || balance_paths
@@ -127,19 +129,20 @@ impl Branch {
         let is_divided = |path_count| (min_path_count..=MAX_PART_COUNT).contains(&path_count);
         let branches = (branches.into_iter()).map(|((table_name, expression), (table, paths))| {
             let build_part = |&(number, operands, is_joined)| {
-                let subquery = format_branch(operands)?;
+                let [with_clause, name] = format_branch(operands)?;
                 Some(Part {
                     name: match paths.len() {
                         1 => table_name.clone(),
                         _ => format!("{table_name}#{number}"),
                     },
                     // An outer join keeps the loans of the other operands, without a balance.
-                    subquery: match is_joined {
+                    relation: match is_joined {
                         true => format!(
-                            "(SELECT loan_id FROM {subquery} AS part WHERE {balance_name}::numeric > 0)"
+                            "(SELECT loan_id FROM {name} AS part WHERE {balance_name}::numeric > 0)"
                         ),
-                        false => subquery,
+                        false => name,
                     },
+                    with_clause,
                 })
             };
             let parts = (paths.iter().filter(|_| is_divided(paths.len())))
@@ -168,8 +171,9 @@ impl Branch {
     /// Returns a query for those IDs of [`Self::format_sample_query`] that `part` has. `id_type` is that of `loan_id`.
     pub fn format_part_query(&self, part: &Part, percentage: &str, id_type: &str) -> String {
         format!(
-            "SELECT source.loan_id::text FROM {} AS source WHERE source.loan_id IN (SELECT id::{id_type} FROM ({}) AS sample (id))",
-            part.subquery,
+            "{} SELECT source.loan_id::text FROM {} AS source WHERE source.loan_id IN (SELECT id::{id_type} FROM ({}) AS sample (id))",
+            part.with_clause,
+            part.relation,
             self.format_sample_query(percentage)
         )
     }

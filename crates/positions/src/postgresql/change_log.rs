@@ -284,8 +284,7 @@ impl<'a> ChangeLog<'a> {
                     "\n    IF ($1, $2) = ({branch_index}, {index}) THEN RETURN QUERY {}; END IF;",
                     part.format_resample_query()
                 );
-                let [each_loan, all_loans] =
-                    format_queries_for_ids(self.layout, "$2", &part.subquery);
+                let [each_loan, all_loans] = format_queries_for_ids(self.layout, "$2", part);
                 lookups += &format!(
                     "\n    IF ($1, $3) = ({branch_index}, 0) THEN RETURN QUERY SELECT {index}, * FROM ({each_loan}) AS ids;\
                      \n    ELSIF $1 = {branch_index} THEN RETURN QUERY SELECT {index}, * FROM ({all_loans}) AS ids; END IF;"

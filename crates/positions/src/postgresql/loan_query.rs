@@ -2,7 +2,10 @@
 
 use anyhow::Result;
 
-use super::{connection::Connection, layout::Layout, plans::explain_query, timing::READ_TIMEOUT};
+use super::{
+    branches::Part, connection::Connection, layout::Layout, plans::explain_query,
+    timing::READ_TIMEOUT,
+};
 
 /// For `EXPLAIN`. The planner assumes 10 elements, as for the parameter of a generic plan.
 pub const UNKNOWN_LOAN_IDS: &str = "(SELECT NULL::text[])";
@@ -118,14 +121,17 @@ pub fn format_query_for_all_loans(layout: &Layout, loan_ids: &str) -> String {
     query
 }
 
-/// Returns queries for those of `loan_ids` that `relation` has, by [`ReadStrategy::EachLoan`] and [`ReadStrategy::AllLoans`].
-pub fn format_queries_for_ids(layout: &Layout, loan_ids: &str, relation: &str) -> [String; 2] {
+/// Returns queries for those of `loan_ids` that `part` has, by [`ReadStrategy::EachLoan`] and [`ReadStrategy::AllLoans`].
+pub fn format_queries_for_ids(layout: &Layout, loan_ids: &str, part: &Part) -> [String; 2] {
+    let (with_clause, relation) = (&part.with_clause, &part.relation);
     let ids = format_ids(layout, loan_ids);
     let query =
         format!("SELECT source.loan_id::text FROM {relation} AS source WHERE source.loan_id");
     [
-        format!("SELECT found.* FROM {ids}, LATERAL ({query} = changed.id OFFSET 0) AS found"),
-        format!("{query} IN (SELECT changed.id FROM {ids})"),
+        format!(
+            "{with_clause} SELECT found.* FROM {ids}, LATERAL ({query} = changed.id OFFSET 0) AS found"
+        ),
+        format!("{with_clause} {query} IN (SELECT changed.id FROM {ids})"),
     ]
 }
 

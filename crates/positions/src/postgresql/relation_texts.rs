@@ -56,6 +56,16 @@ pub fn format_subquery(
     qualified_name: &str,
     format_table_query: impl Fn(&RelationText) -> String,
 ) -> String {
+    let [clause, name] = format_with_clause(relations, qualified_name, format_table_query);
+    format!("({clause} TABLE {name})")
+}
+
+/// Returns the `WITH` clause of [`format_subquery`], and the name that `qualified_name` has under it.
+pub fn format_with_clause(
+    relations: &[RelationText],
+    qualified_name: &str,
+    format_table_query: impl Fn(&RelationText) -> String,
+) -> [String; 2] {
     let pattern = Regex::new(TOKEN_PATTERN).expect("the pattern is valid");
     let remove_schema = |token: &Captures| {
         let relation = (relations.iter()).find(|relation| relation.qualified_name == token[0]);
@@ -71,5 +81,5 @@ pub fn format_subquery(
     // With `RECURSIVE`, the queries can be in any order.
     let queries = Vec::from_iter(queries).join(", ");
     let name = pattern.replace(qualified_name, remove_schema);
-    format!("(WITH RECURSIVE {queries} TABLE {name})")
+    [format!("WITH RECURSIVE {queries}"), name.into_owned()]
 }

@@ -10,7 +10,7 @@ use regex::Regex;
 use super::{
     definitions::Definitions,
     node_tree::Node,
-    relation_texts::{RelationText, TOKEN_PATTERN, format_subquery},
+    relation_texts::{RelationText, TOKEN_PATTERN, format_with_clause},
 };
 
 /// The clauses of a query that can have a subquery, in the order of its text.
@@ -67,8 +67,8 @@ impl UnionViews {
         }
     }
 
-    /// Returns a subquery for the rows of `relation_name` that come from within all of `operands`, if the text has those.
-    pub fn format_branch(&self, relation_name: &str, operands: &[Operand]) -> Option<String> {
+    /// Returns a `WITH` clause and a name for the rows of `relation_name` that come from within all of `operands`, if the text has those.
+    pub fn format_branch(&self, relation_name: &str, operands: &[Operand]) -> Option<[String; 2]> {
         let mut ranges = (operands.iter())
             .map(|operand| self.opposite_ranges.get(operand).cloned())
             .collect::<Option<Vec<_>>>()?;
@@ -92,7 +92,7 @@ impl UnionViews {
                 .is_some_and(|original| original.query != view.query)
                 || !is_ambiguous(view)
         });
-        Some(format_subquery(&views, relation_name, |_| String::new()))
+        Some(format_with_clause(&views, relation_name, |_| String::new()))
     }
 }
 
