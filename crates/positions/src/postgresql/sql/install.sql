@@ -190,8 +190,9 @@ BEGIN{part_resamples}
 END $bulwark$;
 
 -- Which of the loans $2 each part of the branch $1 has. $3 selects the query, as for read_changes.
+-- A parallel plan of an empty operand would start its workers for each loan.
 CREATE OR REPLACE FUNCTION {schema}.find_parts(int, text[], int) RETURNS TABLE (part_index int, part_loan text)
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $bulwark$
 #variable_conflict use_column
 BEGIN{part_lookups}
 END $bulwark$;
