@@ -1,6 +1,6 @@
 # Full ledger links expire admitted checks
 
-**Open, and a regression of batches.** `test_admitted_jobs_meet_the_default_timeout_on_full_ledger_links` limits every replica to 5 Mbit/s and requires 99% of the admitted checks on time (P8).
+**KD4, a regression of batches, found by CI.** `test_admitted_jobs_meet_the_default_timeout_on_full_ledger_links` limits every replica to 5 Mbit/s and requires 99% of the admitted checks on time (P8).
 [Earlier attempts](../admission-scheduler.md) took the late or expired share from 11 to 21% down to 0 to 4%.
 
 A timeline of each batch showed 0.7 to 1.2 s from a batch to its callbacks, which fits. The late checks come from changes of the leader.
@@ -15,18 +15,15 @@ A timeline of each batch showed 0.7 to 1.2 s from a batch to its callbacks, whic
 If that is 1.8 times the proven throughput, it starts with small windows, and while its commits have a queue a row needs 1.7 s. It leases no row with under 800 ms left.
 Its suspended rows prove no throughput: in the simulator, its full link made the banks silent, their rows quadrupled the proven throughput, collections took 1.8 s, a job expired and the small bank lost 15.
 
-**What remains.** In eight runs on four cores of a busy host, before the last two rules:
+That left up to 18 of about 385 checks late in runs in which the followers also elected another leader.
 
-| Runs | Late or expired, of about 385 |
-|---|---|
-| Four with the handover alone | 0, 0, 0, 0 |
-| Four in which the followers also elected another leader | 0, 2, 3, 18 |
+**The cause of both changes of leader.** The leader compared its queue with idle followers, and their timeouts ignored that queue. Now [their links are tested first, and the timeouts follow the queue](../consensus-full-links.md), which also has the cost.
 
-With the first of them, seven of eight runs had none, and one had 7. The probable cause of those elections is that an entry shares the link with the frames for 20 banks, so a follower hears nothing for longer than its timeout. The calls at a deposed leader end in 503s again.
-Untried: fewer frames at once, smaller entries while commits have a queue, or a connection of their own for heartbeats. On cores that other work saturated, 0 to 20% were late, as in [any starved host](starved-host-misses-deadlines.md).
+| | Before | After |
+|---|---|---|
+| Processes: runs with a handover | 5 of 5 | 0 of 15 |
+| Processes: late or expired, of about 380 | 0, 1, 1, 2, 6 | 0 in each, of 356 to 385 |
+| Shard simulator, both `overload_of_*ledger_links_is_refused`: seeds with a change of leader | Not counted | 0 of 40, each |
 
-**State.** The test is still marked as an expected failure at the 99% assertion alone.
-
-**Tests.** It keeps its workload, seed and limits. The first cause has `a_redirect_after_the_move_to_the_next_leader_leaves_the_outcome_known`.
-
-**Not changed.** The handover itself. A leader cannot know that the others' links are as slow, and it tries only once.
+**Tests.** That one keeps its workload, seed and limits. `a_load_that_fills_any_replicas_link_changes_no_leader` failed without the test of the links, and also without the longer timeouts. `a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow` has the other side.
+The first cause above has `a_redirect_after_the_move_to_the_next_leader_leaves_the_outcome_known`.
