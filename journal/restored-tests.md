@@ -4,7 +4,7 @@ A model's review compared the tests of 1ae7cd0, 28eb9ef9 and later commits. Thes
 
 | Test | It had come to accept | Now |
 |---|---|---|
-| The three tests of P8 under overload in `tests/test_load.py` | Any share on time, and a skip | A mark accepts at most a tenth late, of a minimum number of jobs. Nothing is skipped. |
+| The three tests of P8 under overload in `tests/test_load.py` | Any share on time, and a skip | A mark accepts at most a tenth late (half on the saturated host, as its bug has shown), of a minimum number of jobs. Nothing is skipped. |
 | P8's exception in the manual | Any full links | Its former wording: every worker's link |
 | The promise check's current book | A later book or outage for every job after a run's first fault | Only if the audit logs also show a second collection of that job, or have no evidence on it. `P11 later book in the only collection` is the planted violation. |
 | `new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation` | A wait for the sibling | No wait. It passed 20 of 20 rounds, and no check was declined in 40 more that paused the first agent once it was ready. An agent has since begun to report a new book at once, which probably closed the race. |

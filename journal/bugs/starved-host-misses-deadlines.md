@@ -16,3 +16,5 @@ admitted jobs of one run succeeded, and no bank was missing.
 **What remains.** Jobs that were admitted before the collections starve them.
 
 **Test.** `test_admitted_jobs_meet_the_default_timeout_on_a_saturated_host` in `tests/test_load.py` is expected to fail.
+
+A later optimized build had all of 424 to 486 admitted jobs on time in five runs. A development build with the rewritten scheduler, whose core other tests shared, missed the 99% in two of 13 runs, with 90 and 94%.
