@@ -1,86 +1,13 @@
-//! The background rows, which wait outside the queue so that they are no backlog and no demand.
+//! How many blocks may be in flight with background rows.
 //!
-//! Invariant: a row leaves only while the shard's delay stays near its base delay, and its group's stock near full.
-//! So a rise of the live load finds little in flight and most of the stock.
+//! Invariant: such a row starts only while the shard's delay stays near that without them. So a rise of the live
+//! load finds little in flight.
 
-use std::collections::{BTreeMap, BTreeSet};
+use bulwark_types::time::Timestamp;
 
-use bulwark_types::{ids::BankId, time::Timestamp};
+use crate::constants::*;
 
-use crate::{
-    constants::{
-        BACKGROUND_HISTORY_MS, BACKGROUND_PAUSE_INTERVAL_MS, BACKGROUND_PAUSE_MS,
-        BACKGROUND_WAIT_FRACTION, MAX_BACKGROUND_ROW_COUNT,
-    },
-    queue::RowDemand,
-};
-
-pub struct BackgroundQueue<K> {
-    /// Each row with the end of its wait.
-    rows: BTreeMap<K, (RowDemand, Timestamp)>,
-    /// No set is empty.
-    bank_rows: BTreeMap<BankId, BTreeSet<(Timestamp, K)>>,
-    /// The bank that was served last.
-    last_bank: Option<BankId>,
-}
-
-impl<K> Default for BackgroundQueue<K> {
-    fn default() -> Self {
-        Self {
-            rows: BTreeMap::new(),
-            bank_rows: BTreeMap::new(),
-            last_bank: None,
-        }
-    }
-}
-
-impl<K: Copy + Ord> BackgroundQueue<K> {
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
-    }
-
-    /// Adds a row with an unknown `key`, unless its bank has as many as remain free.
-    pub fn try_insert_row(&mut self, key: K, demand: RowDemand, now: Timestamp) -> bool {
-        let bank_row_count = self.bank_rows.get(&demand.bank).map_or(0, BTreeSet::len);
-        let has_memory = bank_row_count + self.rows.len() < MAX_BACKGROUND_ROW_COUNT;
-        if has_memory {
-            let wait_ms = BACKGROUND_WAIT_FRACTION * demand.cutoff.get_ms_since(now) as f64;
-            let wait_end = now.add_ms(wait_ms as u64);
-            self.rows.insert(key, (demand, wait_end));
-            (self.bank_rows.entry(demand.bank).or_default()).insert((wait_end, key));
-        }
-        has_memory
-    }
-
-    pub fn remove_row(&mut self, key: K) -> Option<RowDemand> {
-        let (demand, wait_end) = self.rows.remove(&key)?;
-        let rows = self.bank_rows.get_mut(&demand.bank)?;
-        rows.remove(&(wait_end, key));
-        if rows.is_empty() {
-            self.bank_rows.remove(&demand.bank);
-        }
-        Some(demand)
-    }
-
-    /// Removes the first row of the next bank that `has_room` for it, in round-robin order.
-    pub fn take_next_row(&mut self, has_room: impl Fn(K) -> bool) -> Option<(K, RowDemand)> {
-        let (bank, key) = (self.bank_rows.iter())
-            .filter_map(|(&bank, rows)| Some((bank, rows.first()?.1)))
-            .filter(|&(_, key)| has_room(key))
-            .min_by_key(|&(bank, _)| (Some(bank) <= self.last_bank, bank))?;
-        self.last_bank = Some(bank);
-        Some((key, self.remove_row(key)?))
-    }
-
-    /// Returns the rows whose wait has ended.
-    pub fn list_overdue_keys(&self, now: Timestamp) -> Vec<K> {
-        let overdue_rows = (self.bank_rows.values())
-            .flat_map(|rows| rows.iter().take_while(|(wait_end, _)| *wait_end <= now));
-        overdue_rows.map(|&(_, key)| key).collect()
-    }
-}
-
-/// The shortest delay of the shard without background rows. The pipeline's base delay does not follow a moderate
+/// The shortest delay of the shard without background rows. The shortest delay of all does not follow a moderate
 /// rise, such as that of a slower network, and background rows would then never have room.
 ///
 /// Invariant: it rises only after a pause of those rows, since it would otherwise follow the queue that they cause.
@@ -115,13 +42,13 @@ impl ForegroundDelay {
         self.released_at = now;
     }
 
-    /// Returns 0 until it has a history.
-    pub fn get_delay_ms(&self) -> f64 {
-        self.delay_ms
-    }
-
-    /// Returns whether background rows must start only on an idle shard, until the delay has been measured again.
-    pub fn needs_pause(&self, now: Timestamp) -> bool {
-        now.get_ms_since(self.measured_at) >= BACKGROUND_PAUSE_INTERVAL_MS
+    /// Returns the blocks that may be in flight, at a measured `rate` and with a shortest delay of `min_ms`.
+    pub fn compute_max_blocks(&self, min_ms: f64, rate: f64, now: Timestamp) -> f64 {
+        if now.get_ms_since(self.measured_at) >= BACKGROUND_PAUSE_INTERVAL_MS {
+            return 0.0;
+        }
+        let add_queue = |delay_ms: f64| BACKGROUND_DELAY_FACTOR * delay_ms + BACKGROUND_QUEUE_MS;
+        let target_ms = add_queue(self.delay_ms).min(MAX_FOREGROUND_DELAY_FACTOR * self.delay_ms);
+        rate * target_ms.max(add_queue(min_ms))
     }
 }

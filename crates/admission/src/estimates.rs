@@ -4,7 +4,10 @@
 
 use bulwark_types::time::Timestamp;
 
-use crate::constants::{MAX_INTERVAL_MS, MAX_TARGET_MS, MEMORY_MS, SMOOTHING_MS};
+use crate::constants::{
+    DELAY_SMOOTHING_MS, MARGIN_FACTOR, MAX_REQUIRED_MS, MAX_TARGET_MS, MEMORY_MS, PROOF_MS,
+    SMOOTHING_MS,
+};
 
 /// Returns the part of a sample's weight that remains after `elapsed_ms`.
 pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
@@ -21,7 +24,7 @@ pub struct StageRate {
     busy_ms: f64,
     /// The sum of blocks times duration.
     weighted_duration_ms: f64,
-    pub(super) last_duration_ms: u64,
+    last_duration_ms: u64,
     /// Without decay.
     pub(super) total_block_count: u64,
     last_result_at: Timestamp,
@@ -32,7 +35,7 @@ impl StageRate {
     pub fn record_result(&mut self, block_count: u64, duration_ms: u64, now: Timestamp) {
         // A short lease after a stall ends it.
         let mean_ms = self.weighted_duration_ms / self.block_count.max(1.0);
-        if mean_ms > MAX_TARGET_MS.max(2.0 * duration_ms as f64) {
+        if mean_ms > (MARGIN_FACTOR * MAX_TARGET_MS).max(2.0 * duration_ms as f64) {
             (self.block_count, self.busy_ms, self.weighted_duration_ms) = (0.0, 0.0, 0.0);
         }
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.last_result_at, now));
@@ -52,8 +55,9 @@ impl StageRate {
         compute_decay(now.get_ms_since(self.last_result_at), time_constant_ms)
     }
 
-    pub(super) fn compute_lasting_throughput(&self, now: Timestamp) -> f64 {
-        self.compute_weight(MEMORY_MS, now) * self.lasting_block_count / MEMORY_MS
+    /// Returns when the lease of the last result was granted.
+    pub(super) fn get_last_start(&self) -> Timestamp {
+        self.last_result_at.subtract_ms(self.last_duration_ms)
     }
 
     /// Returns the lasting throughput at the last result.
@@ -69,41 +73,67 @@ impl StageRate {
     /// Returns the rate while the group had work. That is a lower bound on its capacity: idle time does not lower it,
     /// and slow rows that finish together do not raise it.
     pub(super) fn compute_service_rate(&self, now: Timestamp) -> f64 {
-        self.compute_weight(MEMORY_MS, now) * self.block_count / self.busy_ms.max(1.0)
+        self.compute_weight(PROOF_MS, now) * self.block_count / self.busy_ms.max(1.0)
     }
 }
 
-/// The lowest of the latest delays. A burst does not raise it; a standing queue or a slow network does.
+/// The recent, the shortest and the longest value of a delay. Each is 0 before the first sample.
 #[derive(Default)]
-pub struct RecentMinimum {
-    /// Of the previous and of the current period.
-    minimums_ms: [u64; 2],
-    period_start: Option<Timestamp>,
+pub struct Delay {
+    recent_ms: f64,
+    min_ms: f64,
+    /// The longest recent sample, with exponential decay.
+    peak_ms: f64,
+    sampled_at: Option<Timestamp>,
 }
 
-impl RecentMinimum {
-    fn measure_age_ms(&self, now: Timestamp) -> f64 {
-        (self.period_start).map_or(f64::INFINITY, |start| now.get_ms_since(start) as f64)
-    }
-
-    pub fn add_sample(&mut self, delay_ms: u64, now: Timestamp) {
-        let (age_ms, [_, current_ms]) = (self.measure_age_ms(now), self.minimums_ms);
-        if age_ms < MAX_INTERVAL_MS {
-            self.minimums_ms[1] = current_ms.min(delay_ms);
-            return;
-        }
-        self.period_start = Some(now);
-        self.minimums_ms = match age_ms < MEMORY_MS {
-            true => [current_ms, delay_ms],
-            false => [delay_ms; 2],
+impl Delay {
+    pub fn add_sample(&mut self, delay_ms: f64, now: Timestamp) {
+        self.peak_ms = self.get_peak_ms(now).max(delay_ms);
+        (self.recent_ms, self.min_ms) = match self.sampled_at.replace(now) {
+            Some(time) => {
+                let decay = compute_decay(now.get_ms_since(time).max(1), DELAY_SMOOTHING_MS);
+                let recent_ms = delay_ms + decay * (self.recent_ms - delay_ms);
+                (recent_ms, self.min_ms.min(delay_ms))
+            }
+            None => (delay_ms, delay_ms),
         };
     }
 
-    pub fn get_delay_ms(&self, now: Timestamp) -> f64 {
-        match self.measure_age_ms(now) < MEMORY_MS {
-            true => self.minimums_ms[0].min(self.minimums_ms[1]) as f64,
-            false => 0.0,
-        }
+    /// Forgets all but the shortest sample.
+    pub fn clear_recent(&mut self) {
+        (self.recent_ms, self.peak_ms) = (self.min_ms, self.min_ms);
+    }
+
+    pub fn get_recent_ms(&self) -> f64 {
+        self.recent_ms
+    }
+
+    fn compute_weight(&self, now: Timestamp) -> f64 {
+        compute_decay(
+            now.get_ms_since(self.sampled_at.unwrap_or_default()),
+            MEMORY_MS,
+        )
+    }
+
+    pub fn get_peak_ms(&self, now: Timestamp) -> f64 {
+        self.compute_weight(now) * self.peak_ms
+    }
+
+    pub fn get_min_ms(&self) -> f64 {
+        self.min_ms
+    }
+
+    /// Returns the delay behind `queue_ms` of work. It is the shortest one on an idle shard, and even that is forgotten, so
+    /// a slow sample cannot refuse the rows that would replace it.
+    pub fn predict_ms(&self, queue_ms: f64, now: Timestamp) -> f64 {
+        let min_ms = self.compute_weight(now) * self.min_ms.min(MAX_REQUIRED_MS);
+        self.recent_ms.min(min_ms + queue_ms)
+    }
+
+    /// Returns the margin for `delay_ms`, on the part that exceeds the shortest delay.
+    pub fn compute_margin_ms(&self, delay_ms: f64) -> f64 {
+        (MARGIN_FACTOR - 1.0) * (delay_ms - self.min_ms).max(0.0)
     }
 }
 
@@ -115,15 +145,6 @@ pub struct RecentRate {
 }
 
 impl RecentRate {
-    /// Starts as if `rate` had been observed for `duration_ms`.
-    pub fn new(rate: f64, duration_ms: u64) -> Self {
-        let duration_ms = duration_ms as f64;
-        Self {
-            sum: rate * duration_ms,
-            duration_ms,
-        }
-    }
-
     pub fn advance_time(&mut self, elapsed_ms: u64, time_constant_ms: f64) {
         let decay = compute_decay(elapsed_ms, time_constant_ms);
         self.sum *= decay;
@@ -152,18 +173,7 @@ mod tests {
             let compute_rate = |time| rate.compute_service_rate(time);
             assert_eq!(compute_rate(now), 800.0 / duration_ms as f64);
             assert_eq!(rate.compute_duration_ms(now), duration_ms as f64);
-            assert!(compute_rate(now.add_ms(10_000)) < compute_rate(now) / 20.0);
+            assert!(compute_rate(now.add_ms(40_000)) < compute_rate(now) / 20.0);
         }
-    }
-
-    #[test]
-    fn minimum_ignores_a_burst_follows_a_lasting_delay_and_expires() {
-        let mut minimum = RecentMinimum::default();
-        for (time_ms, delay_ms, expected_ms) in [(0, 20, 20.0), (300, 400, 20.0), (600, 500, 400.0)]
-        {
-            minimum.add_sample(delay_ms, Timestamp(time_ms));
-            assert_eq!(minimum.get_delay_ms(Timestamp(time_ms)), expected_ms);
-        }
-        assert_eq!(minimum.get_delay_ms(Timestamp(4000)), 0.0);
     }
 }

@@ -6,22 +6,16 @@
 use bulwark_types::time::Timestamp;
 
 use crate::{
-    constants::{
-        MARGIN_FACTOR, MEMORY_MS, REVIEW_INTERVAL_MS, REVIEW_MS, STEADY_LOAD_FACTOR,
-        SUPPLY_SMOOTHING_MS,
-    },
+    constants::*,
     estimates::RecentRate,
-    groups::{LoadState, ShardLoad},
-    pipeline::Pipeline,
+    groups::{GroupLoad, ShardLoad},
+    window::Window,
 };
 
 /// Rates are in blocks per millisecond.
 #[derive(Clone, Copy)]
 pub struct Forecast {
-    /// For the next [`MEMORY_MS`].
     throughput: f64,
-    /// For the time after that.
-    later_throughput: f64,
     production: f64,
     stock_block_count: f64,
 }
@@ -30,20 +24,13 @@ impl Forecast {
     /// Returns the blocks that leave the queue in `time_ms`.
     pub fn count_blocks(&self, time_ms: f64) -> f64 {
         let time_ms = time_ms.max(1.0);
-        let block_count = match time_ms > MEMORY_MS {
-            true => self.throughput * MEMORY_MS + self.later_throughput * (time_ms - MEMORY_MS),
-            false => self.throughput * time_ms,
-        };
-        block_count.min(self.stock_block_count + self.production * time_ms)
+        (self.throughput * time_ms).min(self.stock_block_count + self.production * time_ms)
     }
 }
 
 /// A period in which new rows wait without interruption.
-struct Backlog {
+pub struct Backlog {
     started_at: Timestamp,
-    reviewed_at: Timestamp,
-    /// Since the rows in flight have first shown a queue.
-    throughput: Option<RecentRate>,
     production: RecentRate,
 }
 
@@ -57,14 +44,10 @@ pub struct Forecaster {
 }
 
 impl Forecaster {
-    pub fn advance_time(&mut self, elapsed_ms: u64, throughput: f64) {
+    pub fn advance_time(&mut self, elapsed_ms: u64) {
         (self.lasting_production).advance_time(elapsed_ms, MEMORY_MS);
         if let Some(backlog) = &mut self.backlog {
             (backlog.production).advance_time(elapsed_ms, SUPPLY_SMOOTHING_MS);
-            if let Some(rate) = &mut backlog.throughput {
-                rate.advance_time(elapsed_ms, SUPPLY_SMOOTHING_MS);
-                rate.add_value(throughput * elapsed_ms as f64);
-            }
         }
     }
 
@@ -83,82 +66,56 @@ impl Forecaster {
         self.record_production(previous_count.map_or(0, |count| block_count.saturating_sub(count)));
     }
 
-    pub fn start_backlog(&mut self, now: Timestamp) {
+    pub fn start_backlog(&mut self, now: Timestamp) -> &Backlog {
         self.backlog.get_or_insert(Backlog {
             started_at: now,
-            reviewed_at: now,
-            throughput: None,
             production: RecentRate::default(),
-        });
+        })
     }
 
     pub fn end_backlog(&mut self) {
         self.backlog = None;
     }
 
-    /// Returns whether the backlog has saturated a resource other than the stock.
-    pub fn is_saturated(&self) -> bool {
-        (self.backlog.as_ref()).is_some_and(|backlog| backlog.throughput.is_some())
-    }
-
-    /// Returns for how long new rows have waited without interruption.
-    pub fn measure_backlog_ms(&self, now: Timestamp) -> u64 {
-        (self.backlog.as_ref()).map_or(0, |backlog| now.get_ms_since(backlog.started_at))
-    }
-
-    /// Returns when the next forecast is due, if there is a backlog.
-    pub fn get_review_time(&self, state: LoadState) -> Option<Timestamp> {
-        let backlog = self.backlog.as_ref()?;
-        let observation_ms = match state {
-            LoadState::Overloaded => 0,
-            LoadState::Steady | LoadState::Rising => REVIEW_MS,
-        };
-        let time = (backlog.reviewed_at).max(backlog.started_at.add_ms(observation_ms));
-        Some(time.add_ms(REVIEW_INTERVAL_MS))
-    }
-
-    /// Returns a forecast if one is due. Until the first refusal it is optimistic, since a stall proves nothing.
-    pub fn take_forecast(
+    /// Returns since when new rows have waited without interruption, and what will leave the queue. Until the first
+    /// refusal that is optimistic, since a stall proves nothing.
+    pub fn compute_forecast(
         &mut self,
         load: &ShardLoad,
-        pipeline: &Pipeline,
+        window: &Window,
+        is_overloaded: bool,
         now: Timestamp,
-    ) -> Option<Forecast> {
-        (self.get_review_time(load.state)).filter(|&time| time <= now)?;
-        let (backlog, has_queue) = (self.backlog.as_mut()?, pipeline.has_queue(now));
-        backlog.reviewed_at = now;
-        if has_queue || load.state == LoadState::Overloaded {
-            let rate = RecentRate::new(pipeline.measure_throughput(now), REVIEW_INTERVAL_MS);
-            backlog.throughput.get_or_insert(rate);
-        }
-        let throughput = (backlog.throughput)
-            .map_or(f64::INFINITY, |rate| rate.get_rate())
-            .max(match load.is_recovering {
-                true => load.expected_throughput,
-                false => load.lasting_throughput,
-            });
-        let assumed_throughput = STEADY_LOAD_FACTOR * throughput.max(pipeline.proven_throughput);
-        let is_stock_short =
-            load.measure_stock_usage() > 0.5 && now >= backlog.started_at.add_ms(REVIEW_MS);
-        let production = match is_stock_short {
-            true => (backlog.production.get_rate()).max(self.lasting_production.get_rate()),
-            false => f64::INFINITY,
+    ) -> (Timestamp, Forecast) {
+        let backlog = self.start_backlog(now);
+        let (started_at, backlog_production) = (backlog.started_at, backlog.production.get_rate());
+        let stock_usage =
+            load.sum_groups(GroupLoad::measure_stock_usage) / load.groups.len() as f64;
+        // A group that is busy with its leases makes no triples for a moment.
+        let reported_production =
+            load.sum_groups(|group| group.supply.production_blocks_per_second as f64 / 1000.0);
+        let production =
+            match stock_usage > SHORT_STOCK_FRACTION && now >= started_at.add_ms(REVIEW_MS) {
+                true => (backlog_production.max(self.lasting_production.get_rate()))
+                    .max(f64::from(!is_overloaded) * SUPPLY_FRACTION * reported_production),
+                false => f64::INFINITY,
+            };
+        // New triples wait for their group's next batch.
+        let waiting_ms = 0.5 * load.compute_rotation_ms() * load.groups.len() as f64;
+        let waiting_count = if production.is_finite() {
+            production * waiting_ms
+        } else {
+            0.0
         };
-        let later_throughput = throughput;
-        let (throughput, production) = match load.state {
-            LoadState::Steady if has_queue => (
-                MARGIN_FACTOR * assumed_throughput,
-                MARGIN_FACTOR * production,
-            ),
-            LoadState::Steady => (MARGIN_FACTOR * assumed_throughput, production),
-            LoadState::Rising => (assumed_throughput, production),
-            LoadState::Overloaded => (throughput, production),
-        };
-        Some(Forecast {
-            throughput,
-            later_throughput,
+        let forecast = Forecast {
+            throughput: match is_overloaded || window.has_queue() {
+                true => window.predict_rate(),
+                false => f64::INFINITY,
+            },
             production,
-            stock_block_count: load.count_free_blocks() as f64,
-        })
+            stock_block_count: (load.sum_groups(|group| group.free_block_count as f64)
+                - waiting_count)
+                .max(0.0),
+        };
+        (started_at, forecast)
     }
 }

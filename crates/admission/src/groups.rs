@@ -1,413 +1,273 @@
 //! How many more rows the shard and each of its groups can take.
 //!
-//! Invariant: a group's rows in flight fit in its stock. By Little's law, those of a group and those of the shard
-//! also fit in a *window*: the measured rate times the target delay. The shard's window covers every shared
-//! resource, such as the agents, the leader, its links or a common host.
+//! Invariant: a group's rows in flight fit in its stock, and in its rate times the window's target delay. That
+//! target includes the slowest bank's delay, so a slow collection takes nothing from the groups.
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::GroupId, time::Timestamp};
 
 use crate::{
-    constants::{
-        BACKGROUND_DELAY_FACTOR, BACKGROUND_QUEUE_MS, BACKGROUND_STOCK_FRACTION, BASE_DELAY_FACTOR,
-        CONGESTED_BATCH_MS, CONGESTED_DELIVERY_MS, CONGESTED_QUEUE_MS, FSYNC_COUNT, GENERATION_MS,
-        GENERATION_STOCK_FRACTION, INITIAL_GROUP_ROW_COUNT, MARGIN_FACTOR, MAX_BASE_DELAY_MS,
-        MAX_FOREGROUND_DELAY_FACTOR, MAX_GROUP_GROWTH_FACTOR, MAX_GROWTH_FACTOR, MAX_TARGET_MS,
-        QUEUE_MS, RECOVERY_QUEUE_MS, STALL_MS, TAKEOVER_LEASE_MS, TAKEOVER_REQUIRED_MS,
-    },
-    estimates::StageRate,
-    pipeline::{Pipeline, compute_target_ms},
+    constants::*,
+    demand::{Amount, QueuedRow, RowClass, RowDemand},
+    measurements::Measurements,
+    supply::GroupSupply,
 };
 
-/// What the ledger knows of a group that is available, or expected to be so again soon.
-#[derive(Debug, Clone, Copy)]
-pub struct GroupSupply {
-    /// The group.
-    pub group: GroupId,
-    /// Whether it can get a lease now.
-    pub is_available: bool,
-    /// The offered blocks that no lease or proposal has taken.
-    pub stock_block_count: u64,
-    /// Its full stock.
-    pub peak_block_count: u64,
-    /// Its reported rate of generation, which is only an upper bound.
-    pub production_blocks_per_second: u64,
-    /// The leased or proposed rows without a result.
-    pub leased_row_count: u64,
-    /// Their blocks.
-    pub leased_block_count: u64,
-    /// Its results.
-    pub rate: StageRate,
-}
-
-impl GroupSupply {
-    /// Returns the fraction of the full stock that `block_count` blocks lack.
-    fn measure_shortfall(&self, block_count: u64) -> f64 {
-        (1.0 - block_count as f64 / self.peak_block_count.max(1) as f64).max(0.0)
-    }
-
-    /// Returns whether the group has, or will have, `block_count` blocks.
-    pub(super) fn can_supply(&self, block_count: u64) -> bool {
-        self.stock_block_count >= block_count || self.production_blocks_per_second > 0
-    }
-}
-
-/// What a longer delay is taken for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum LoadState {
-    /// The shard has lately met this demand, so a delay is a passing fault or that of the network.
-    Steady,
-    /// It has not, so a delay is a queue.
-    Rising,
-    /// Rows have lately been refused for the backlog.
-    Overloaded,
-}
-
-/// The shortest recent times outside the groups.
-#[derive(Clone, Copy)]
-pub struct Delays {
-    pub collection_ms: f64,
-    pub commit_ms: f64,
-    /// The longest instead.
-    pub peak_commit_ms: f64,
-    /// Whether commits wait in a queue.
-    pub has_commit_queue: bool,
-    /// Whether even the shortest ones do.
-    pub has_standing_commit_queue: bool,
-    /// Whether even the shortest collections do. The log has its own connections, so commits can bypass that queue.
-    pub has_collection_queue: bool,
-    /// Whether the leader has just taken over a shard that gets far more than it finishes.
-    pub has_inherited_overload: bool,
-}
-
-impl Delays {
-    fn limit_times(self, max_ms: f64) -> Self {
-        Self {
-            collection_ms: self.collection_ms.min(max_ms),
-            commit_ms: self.commit_ms.min(max_ms),
-            peak_commit_ms: self.peak_commit_ms.min(max_ms),
-            ..self
-        }
-    }
-}
-
-/// A limit on the rows in flight.
+/// The rows in flight in a group or in the shard, and their limit.
 #[derive(Clone, Copy, Default)]
-pub struct Window {
-    row_count: u64,
-    pub block_count: u64,
+pub struct Limit {
+    pub used: Amount,
     /// This many rows fit whatever their size.
     min_row_count: f64,
     max_block_count: f64,
 }
 
-impl Window {
-    fn add_rows(&mut self, row_count: u64, block_count: u64) {
-        self.row_count += row_count;
-        self.block_count += block_count;
+impl Limit {
+    /// Returns the used fraction with `added` rows more, which fit if it is at most 1.
+    pub fn measure_usage(&self, added: Amount) -> f64 {
+        let sum = self.used + added;
+        (sum.row_count as f64 / self.min_row_count.max(1.0))
+            .min(sum.block_count as f64 / self.max_block_count.max(1.0))
     }
 
-    pub fn can_take_rows(&self, row_count: u64, block_count: u64) -> bool {
-        (self.row_count + row_count) as f64 <= self.min_row_count
-            || (self.block_count + block_count) as f64 <= self.max_block_count
-    }
-
-    /// Returns the limit in rows of the mean size of those in flight.
-    pub fn estimate_max_rows(&self) -> f64 {
-        (self.max_block_count * self.row_count as f64 / self.block_count.max(1) as f64)
-            .max(self.min_row_count)
-    }
-
-    /// Returns the blocks that must finish before another row fits.
-    pub fn count_excess_blocks(&self) -> f64 {
-        match self.row_count as f64 <= self.min_row_count {
-            true => 0.0,
-            false => (self.block_count as f64 - self.max_block_count).max(0.0),
-        }
-    }
-
-    /// Returns the used fraction.
-    pub fn measure_usage(&self) -> f64 {
-        (self.row_count as f64 / self.min_row_count)
-            .min(self.block_count as f64 / self.max_block_count.max(1.0))
-            .min(1.0)
+    /// Returns the limit in rows of `row_block_count` blocks.
+    pub fn count_max_rows(&self, row_block_count: u64) -> f64 {
+        (self.max_block_count / row_block_count.max(1) as f64).max(self.min_row_count.max(1.0))
     }
 }
 
 /// A group during one poll, with the rows that the scheduler has added to its leased ones.
+#[derive(Clone, Copy)]
 pub struct GroupLoad {
     pub supply: GroupSupply,
-    pub window: Window,
+    limit: Limit,
     pub free_block_count: u64,
     /// The time that a row needs between its lease and its cut-off.
+    pub lease_ms: f64,
+    /// The same from the start of its collection. It has a wider margin, since a discarded row wastes its banks' work.
     pub required_ms: f64,
-    /// The same with a margin, for a row that has no batch yet.
-    safe_ms: f64,
+    /// The time of the slowest flight under overload. Such a shard always has rows with that much left.
+    pub overload_ms: f64,
+    /// The same for the slowest lease. Batches that are ready together delay each other.
+    pub overload_lease_ms: f64,
 }
 
 impl GroupLoad {
-    pub fn measure_utilization(&self) -> f64 {
-        self.window.measure_usage().max(self.measure_stock_usage())
+    /// Returns the time that `row` needs from the start of its collection. A row that has not waited cannot have more
+    /// left than its timeout gives it, so only the others need the time of the slowest flight.
+    pub fn compute_required_ms<K>(&self, row: &QueuedRow<K>, now: Timestamp) -> f64 {
+        let has_waited = now >= row.queued_at.add_ms(REVIEW_MS);
+        self.required_ms
+            .max(f64::from(has_waited) * self.overload_ms)
+    }
+
+    /// Returns the time that a row of `demand` needs from its lease, by the same rule.
+    pub fn compute_lease_ms(&self, demand: &RowDemand, now: Timestamp) -> f64 {
+        let has_waited = now >= demand.received_at.add_ms(REVIEW_MS);
+        self.lease_ms
+            .max(f64::from(has_waited) * self.overload_lease_ms)
     }
 
     /// Returns the used fraction of the full stock.
     pub fn measure_stock_usage(&self) -> f64 {
         self.supply.measure_shortfall(self.free_block_count)
     }
+
+    pub fn measure_utilization(&self) -> f64 {
+        (self.limit.measure_usage(Amount::default())).max(self.measure_stock_usage())
+    }
 }
 
 /// The shard during one poll.
 pub struct ShardLoad {
     pub groups: Vec<GroupLoad>,
-    pub window: Window,
-    pub state: LoadState,
-    /// Whether rows are refused although the stock is ample and nothing is saturated, so that only the windows limit.
-    pub is_recovering: bool,
-    pub delays: Delays,
-    /// The blocks per millisecond that the groups have finished in the last seconds.
-    pub lasting_throughput: f64,
-    /// Those that they will finish next.
-    pub expected_throughput: f64,
-    /// A batch takes no further row once it has more blocks.
-    pub max_batch_block_count: f64,
-    base_ms: f64,
-    /// The time that even the fastest recent rows took beyond the base delay.
-    pub queue_ms: f64,
-    /// The time that a row needs between the start of its collection and its cut-off, in any group.
-    required_ms: f64,
-}
-
-/// Returns the mean fraction of their full stocks that `supplies` lack.
-fn measure_mean_shortfall(supplies: &[GroupSupply]) -> f64 {
-    let shortfalls =
-        (supplies.iter()).map(|supply| supply.measure_shortfall(supply.stock_block_count));
-    shortfalls.sum::<f64>() / supplies.len().max(1) as f64
-}
-
-/// Returns what the generation of `supplies` may add to the delay of a lease.
-pub fn estimate_generation_ms(supplies: &[GroupSupply]) -> f64 {
-    GENERATION_MS * (measure_mean_shortfall(supplies) / GENERATION_STOCK_FRACTION).min(1.0)
-}
-
-/// Returns `delay_ms`, with a margin on the part that is a queue.
-fn add_margin(delay_ms: f64, base_ms: f64) -> f64 {
-    delay_ms + (MARGIN_FACTOR - 1.0) * (delay_ms - base_ms).max(0.0)
+    /// The rows of all groups.
+    pub shard: Limit,
+    /// The multiple of its limit up to which a batch may start. It is above 1 while rows wait for a silent bank.
+    collection_factor: f64,
+    /// The blocks that may be in flight with a background row.
+    pub max_background_block_count: f64,
+    /// The fraction of a group's limit that one batch may take.
+    batch_fraction: f64,
+    /// The blocks of a batch that keeps a full link from the log and the callbacks for no longer than its queue.
+    max_batch_block_count: f64,
+    /// The time that a collection takes.
+    pub collection_ms: f64,
 }
 
 impl ShardLoad {
     pub fn new(
         supplies: &[GroupSupply],
-        pipeline: &Pipeline,
-        state: LoadState,
-        delays: Delays,
+        measurements: &Measurements,
+        collecting: Amount,
+        is_overloaded: bool,
         now: Timestamp,
     ) -> Self {
-        let base_ms = pipeline.get_base_delay_ms(now);
-        let delay_ms = pipeline.measure_delay_ms(now);
-        let vote_ms = f64::from(state != LoadState::Steady) * pipeline.compute_vote_allowance_ms();
-        let is_recovering = state == LoadState::Overloaded
-            && pipeline.capacity.has_room(now)
-            && !delays.has_standing_commit_queue
-            && delay_ms < compute_target_ms(base_ms) + vote_ms
-            && measure_mean_shortfall(supplies) < 0.5;
-        // A stage that seems longer than the whole delay has had no sample since a stall.
-        let max_stage_ms =
-            match (is_recovering || pipeline.capacity.has_recent_stall(now)) && base_ms > 0.0 {
-                true => delay_ms.max(base_ms),
-                false => f64::INFINITY,
-            };
-        let delays = delays.limit_times(max_stage_ms);
-        let extra_ms = match state {
-            LoadState::Steady => delays.collection_ms + FSYNC_COUNT * delays.commit_ms,
-            LoadState::Rising => 0.0,
-            LoadState::Overloaded if is_recovering => RECOVERY_QUEUE_MS,
-            // The window need not grow.
-            LoadState::Overloaded => (MARGIN_FACTOR - BASE_DELAY_FACTOR) * base_ms,
-        };
-        // A full link delays collections as much as commits. Beyond that, rows wait for disks and load nothing.
-        let disk_ms = match state {
-            LoadState::Steady => {
-                FSYNC_COUNT * (delays.commit_ms - MARGIN_FACTOR * delays.collection_ms).max(0.0)
-            }
-            _ => 0.0,
-        };
-        let mut target_ms = (compute_target_ms(base_ms) + extra_ms + pipeline.generation_ms)
-            .min(MAX_TARGET_MS + disk_ms);
-        // On a full link, the certification and the callback each wait as long as a commit.
-        let mut delivery_ms = match state {
-            LoadState::Steady => 0.0,
-            _ => 2.0 * (delays.peak_commit_ms - delays.commit_ms).max(0.0),
-        };
-        let is_congested = match state {
-            LoadState::Steady => false,
-            LoadState::Rising => delays.has_commit_queue,
-            LoadState::Overloaded => {
-                !is_recovering && (delays.has_commit_queue || delays.has_collection_queue)
-            }
-        };
-        if is_congested && (state == LoadState::Overloaded || delay_ms > MAX_BASE_DELAY_MS) {
-            target_ms = target_ms.min(base_ms + CONGESTED_QUEUE_MS);
-            delivery_ms += CONGESTED_DELIVERY_MS;
-        }
-        target_ms = (target_ms + vote_ms).min(MAX_TARGET_MS + disk_ms);
-        let (mut throughput, mut growth_factor) = (pipeline.measure_throughput(now), 1.0);
-        if is_recovering {
-            throughput = throughput.max(pipeline.capacity.get_throughput(now));
-            growth_factor = (target_ms / delay_ms.max(1.0)).clamp(1.0, MAX_GROWTH_FACTOR);
-        }
-        // A new leader has no base delay yet, and its groups' service rates have decayed during the election.
-        let inherited_ms = f64::from(state == LoadState::Steady && base_ms == 0.0) * STALL_MS;
+        let Measurements {
+            window,
+            collection,
+            commit,
+            evaluation,
+            ..
+        } = measurements;
+        let (target_ms, conditions) = (window.compute_target_ms(), window.get_conditions());
+        let leased_count: u64 = supplies
+            .iter()
+            .map(|supply| supply.leased_block_count)
+            .sum();
+        let work_ms = (leased_count + collecting.block_count) as f64
+            / window.get_rate().max(f64::MIN_POSITIVE);
+        let [collection_ms, shard_ms, commit_ms] =
+            [collection, evaluation, commit].map(|delay| delay.predict_ms(work_ms, now));
+        let slowest_ms = window
+            .delay
+            .get_peak_ms(now)
+            .min(RATE_MARGIN_FACTOR * target_ms)
+            .max(work_ms.min(target_ms));
         let build_group = |&supply: &GroupSupply| {
-            let mut duration_ms = supply.rate.compute_duration_ms(now);
-            // No window causes such a duration. Only a new lease shows whether the stall has ended.
-            if supply.leased_row_count == 0 {
-                if duration_ms > MAX_TARGET_MS {
-                    duration_ms = base_ms;
-                }
-                duration_ms = duration_ms.min(max_stage_ms);
-            }
-            let mut service_rate = supply.rate.compute_service_rate(now);
-            if is_recovering && duration_ms < 0.5 * target_ms {
-                let share = throughput / supplies.len() as f64;
-                service_rate = share.clamp(service_rate, MAX_GROUP_GROWTH_FACTOR * service_rate);
-            }
-            let safe_ms =
-                add_margin(duration_ms, base_ms) + MARGIN_FACTOR * delays.commit_ms + delivery_ms;
+            let rate = supply.rate.compute_service_rate(now);
+            let compute_work_ms =
+                |block_count: u64| block_count as f64 / rate.max(f64::MIN_POSITIVE);
+            // The rate is only a lower bound, so under a steady load it can only shorten the measured duration.
+            let max_ms = (supply.rate.compute_duration_ms(now) + commit_ms).max(
+                f64::from(!conditions.is_steady && rate > 0.0) * (target_ms - conditions.bank_ms),
+            );
+            let evaluation_ms = compute_work_ms(supply.leased_block_count)
+                .min(max_ms)
+                .max(shard_ms);
+            let batch_block_count = supply
+                .stock_block_count
+                .min(MAX_ROW_COUNT as u64 * measurements.row_block_count);
+            let batch_ms = (compute_work_ms(batch_block_count)).min(target_ms);
+            let margin_ms = (evaluation.compute_margin_ms(evaluation_ms)
+                + commit.compute_margin_ms(commit_ms)
+                - NEW_ROW_MARGIN_FRACTION * conditions.disk_ms)
+                .max(0.0);
+            let all_margin_ms = margin_ms + collection.compute_margin_ms(collection_ms);
+            let produced_row_count = INITIAL_PRODUCTION_MS
+                * supply.production_blocks_per_second as f64
+                / (1000 * measurements.row_block_count.max(1)) as f64;
             GroupLoad {
                 supply,
-                window: Window {
-                    row_count: supply.leased_row_count,
-                    block_count: supply.leased_block_count,
-                    min_row_count: match duration_ms > target_ms || state == LoadState::Overloaded {
-                        true => 1.0,
-                        false => INITIAL_GROUP_ROW_COUNT,
+                limit: Limit {
+                    used: Amount {
+                        row_count: supply.leased_row_count,
+                        block_count: supply.leased_block_count,
                     },
-                    max_block_count: (target_ms * service_rate)
-                        .max(inherited_ms * supply.rate.compute_lasting_throughput(now)),
+                    min_row_count: f64::from(!window.has_queue())
+                        * (produced_row_count)
+                            .clamp(INITIAL_ROW_COUNTS.start, INITIAL_ROW_COUNTS.end),
+                    max_block_count: rate * target_ms,
                 },
                 free_block_count: supply.stock_block_count,
-                safe_ms,
-                // Discarding a collected row wastes its banks' work, and a stall says nothing of the next lease.
-                required_ms: match state {
-                    LoadState::Overloaded => safe_ms,
-                    _ => duration_ms.min(target_ms) + MARGIN_FACTOR * delays.commit_ms,
-                }
-                .max(f64::from(delays.has_inherited_overload) * TAKEOVER_LEASE_MS),
+                lease_ms: evaluation_ms
+                    + commit_ms
+                    + if is_overloaded {
+                        1.0
+                    } else if conditions.is_steady {
+                        STEADY_MARGIN_FRACTION
+                    } else {
+                        0.5
+                    } * margin_ms,
+                required_ms: collection_ms
+                    + evaluation_ms
+                    + commit_ms
+                    + NEW_ROW_MARGIN_FRACTION * all_margin_ms,
+                overload_lease_ms: f64::from(is_overloaded)
+                    * (evaluation.get_peak_ms(now) + commit.get_peak_ms(now)).min(target_ms),
+                overload_ms: (f64::from(is_overloaded)
+                    * OVERLOAD_MARGIN_FACTOR
+                    * slowest_ms.max(batch_ms))
+                .max(
+                    f64::from(!conditions.is_steady)
+                        * (collection_ms + evaluation_ms + commit_ms + all_margin_ms),
+                ),
             }
         };
-        let lasting_throughput = (supplies.iter())
-            .map(|supply| supply.rate.compute_lasting_throughput(now))
-            .sum();
-        let mut window = Window {
-            min_row_count: INITIAL_GROUP_ROW_COUNT * supplies.len() as f64,
-            max_block_count: target_ms * throughput,
-            ..Window::default()
-        };
-        if state == LoadState::Steady {
-            window.max_block_count =
-                (window.max_block_count).max(STALL_MS.max(target_ms) * lasting_throughput);
-        } else if delay_ms > target_ms || state == LoadState::Overloaded {
-            window.min_row_count = 1.0;
-        }
-        (supplies.iter())
-            .for_each(|supply| window.add_rows(supply.leased_row_count, supply.leased_block_count));
-        let expected_throughput = (growth_factor * throughput).max(lasting_throughput);
+        let groups = Vec::from_iter(supplies.iter().map(build_group));
+        let suspension_ms = (measurements.suspension.get_peak_ms(now)).min(target_ms);
         Self {
-            groups: supplies.iter().map(build_group).collect(),
-            window,
-            state,
-            is_recovering,
-            delays,
-            lasting_throughput,
-            expected_throughput,
-            max_batch_block_count: match is_congested {
-                true => CONGESTED_BATCH_MS * expected_throughput,
+            shard: Limit {
+                used: (groups.iter()).fold(Amount::default(), |sum, group| sum + group.limit.used),
+                min_row_count: groups.iter().map(|group| group.limit.min_row_count).sum(),
+                max_block_count: window.get_rate() * target_ms,
+            },
+            groups,
+            collection_factor: 1.0 + f64::from(conditions.is_steady) * suspension_ms / target_ms,
+            max_background_block_count: 0.0,
+            max_batch_block_count: match measurements.has_commit_queue(now) {
+                true => MIN_STALL_MS * window.get_rate(),
                 false => f64::INFINITY,
             },
-            base_ms,
-            queue_ms: (pipeline.get_recent_delay_ms(now) - base_ms).max(0.0),
-            required_ms: (add_margin(delay_ms, base_ms) + delays.commit_ms + delivery_ms).max(
-                f64::from(delays.has_inherited_overload && delays.has_commit_queue)
-                    * TAKEOVER_REQUIRED_MS,
-            ),
+            // A shared queue is part of each group's duration, so a group can take more than its rate shows.
+            batch_fraction: (BATCH_FRACTIONS.start
+                + MARGIN_FACTOR * measurements.measure_shared_wait_ms() / target_ms)
+                .min(BATCH_FRACTIONS.end),
+            collection_ms,
         }
     }
 
-    /// Returns the index of `group`, if it can lease a row of `block_count` blocks now or later.
-    pub fn find_group(&self, group: GroupId, block_count: u64) -> Option<usize> {
+    /// Returns the index of `group`, if it can lease a row of `demand` now or later.
+    pub fn find_group(&self, group: GroupId, demand: &RowDemand) -> Option<usize> {
         self.groups.iter().position(|GroupLoad { supply, .. }| {
-            supply.group == group && supply.is_available && supply.can_supply(block_count)
+            supply.group == group && supply.is_available && supply.can_supply(demand.block_count)
         })
     }
 
-    pub fn can_take_rows(&self, group_index: usize, row_count: u64, block_count: u64) -> bool {
+    /// Returns the used fraction of the fuller one of the group's and the shard's limit, with `added` rows more.
+    pub fn measure_usage(&self, group_index: usize, added: Amount) -> f64 {
+        (self.groups[group_index].limit.measure_usage(added)).max(self.shard.measure_usage(added))
+    }
+
+    /// Returns whether a group can start `added` rows of `class`.
+    pub fn can_take_rows(&self, group_index: usize, added: Amount, class: RowClass) -> bool {
         let group = &self.groups[group_index];
+        let has_spare_capacity = || {
+            group.measure_stock_usage() < BACKGROUND_STOCK_FRACTION
+                && (self.shard.used.block_count as f64) < self.max_background_block_count
+        };
         group.supply.is_available
-            && block_count <= group.free_block_count
-            && group.window.can_take_rows(row_count, block_count)
-            && self.window.can_take_rows(row_count, block_count)
+            && added.block_count <= group.free_block_count
+            && self.measure_usage(group_index, added) <= self.collection_factor
+            && (class != RowClass::Background || has_spare_capacity())
+    }
+
+    /// Returns whether a group can start the lease of a batch. Only a batch that was suspended, or whose group has
+    /// since become slower, finds it full.
+    pub fn can_start_lease(&self, group_index: usize) -> bool {
+        self.measure_usage(group_index, Amount::default()) < GROWTH_FACTOR
     }
 
     /// Returns the size of the largest batch that leaves neither the group, its generation nor the shard idle.
     pub fn count_full_batch_rows(&self, group_index: usize, row_block_count: u64) -> u64 {
-        let (group, row_block_count) = (&self.groups[group_index], row_block_count.max(1) as f64);
-        let count_rows = |window: &Window, fraction: f64| {
-            (fraction * window.max_block_count / row_block_count).max(window.min_row_count)
-        };
-        let row_count = (0.75 * group.supply.peak_block_count as f64 / row_block_count)
-            .min(count_rows(&group.window, 0.9))
-            .min(count_rows(&self.window, 0.5));
-        (row_count as u64).clamp(1, MAX_ROW_COUNT as u64)
+        let group = &self.groups[group_index];
+        let row_count = (0.75 * group.supply.peak_block_count as f64
+            / row_block_count.max(1) as f64)
+            .min(self.max_batch_block_count / row_block_count.max(1) as f64)
+            .min(self.batch_fraction * group.limit.count_max_rows(row_block_count))
+            .min(BATCH_FRACTIONS.start * self.shard.count_max_rows(row_block_count));
+        (row_count.round() as u64).clamp(1, MAX_ROW_COUNT as u64)
     }
 
-    /// Returns the blocks that may be in flight with background rows, at a measured `throughput`.
-    pub fn compute_background_window(&self, foreground_ms: f64, throughput: f64) -> f64 {
-        let add_queue = |delay_ms: f64| BACKGROUND_DELAY_FACTOR * delay_ms + BACKGROUND_QUEUE_MS;
-        let target_ms = (add_queue(foreground_ms).min(MAX_FOREGROUND_DELAY_FACTOR * foreground_ms))
-            .max(add_queue(self.base_ms));
-        // An idle shard takes a row, since only a result gives it a throughput.
-        (target_ms * throughput).max(1.0)
+    /// Returns the interval between batches while triples are short.
+    pub fn compute_rotation_ms(&self) -> f64 {
+        MAX_INTERVAL_MS.min(ROTATION_MS / self.groups.len() as f64)
     }
 
-    /// Returns the free blocks above the reserves for live rows, in the groups for which `is_permitted` holds.
-    pub fn count_spare_stock(&self, is_permitted: impl Fn(GroupId) -> bool) -> f64 {
-        let count_blocks = |group: &GroupLoad| {
-            let reserve = (1.0 - BACKGROUND_STOCK_FRACTION) * group.supply.peak_block_count as f64;
-            (group.free_block_count as f64 - reserve).max(0.0)
-        };
-        let groups = self
-            .groups
-            .iter()
-            .filter(|group| group.supply.is_available && is_permitted(group.supply.group));
-        groups.map(count_blocks).sum()
+    /// Returns the sum of `get_value` over the groups.
+    pub fn sum_groups(&self, get_value: impl Fn(&GroupLoad) -> f64) -> f64 {
+        self.groups.iter().map(get_value).sum()
     }
 
-    pub fn count_free_blocks(&self) -> u64 {
-        (self.groups.iter()).fold(0, |sum, group| sum.saturating_add(group.free_block_count))
+    /// Returns the least of `get_value` over the groups, or 0 without one.
+    pub fn find_minimum(&self, get_value: impl Fn(&GroupLoad) -> f64) -> f64 {
+        (self.groups.iter().map(get_value).reduce(f64::min)).unwrap_or(0.0)
     }
 
-    /// Returns the mean of the groups' used fractions of their stocks.
-    pub fn measure_stock_usage(&self) -> f64 {
-        let usages = self.groups.iter().map(GroupLoad::measure_stock_usage);
-        usages.sum::<f64>() / self.groups.len().max(1) as f64
-    }
-
-    pub fn add_rows(&mut self, group_index: usize, row_count: u64, block_count: u64) {
+    /// Adds rows that are leased, or have been reserved for a group.
+    pub fn add_rows(&mut self, group_index: usize, added: Amount) {
         let group = &mut self.groups[group_index];
-        group.free_block_count = group.free_block_count.saturating_sub(block_count);
-        group.window.add_rows(row_count, block_count);
-        self.window.add_rows(row_count, block_count);
-    }
-
-    /// Returns the time that a row needs between the start of its collection for a group and its cut-off.
-    pub fn compute_required_ms(&self, group_index: usize) -> f64 {
-        // Only a result corrects an outdated delay, so an idle shard takes a row that may have a chance.
-        if self.window.row_count == 0 && !self.is_recovering {
-            return self.base_ms;
-        }
-        // A longer collection is that of suspended rows, whose bank may since be known to be down.
-        let outside_ms = self.delays.collection_ms.min(QUEUE_MS)
-            + self.delays.commit_ms
-            + f64::from(self.is_recovering) * RECOVERY_QUEUE_MS;
-        (self.required_ms).max(self.groups[group_index].safe_ms + outside_ms)
+        group.free_block_count = group.free_block_count.saturating_sub(added.block_count);
+        group.limit.used = group.limit.used + added;
+        self.shard.used = self.shard.used + added;
     }
 }

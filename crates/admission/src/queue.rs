@@ -4,64 +4,22 @@
 //! first, which gives max-min fair rates. Within a flow the earliest cut-off goes first. A row that has waited
 //! longer than predicted yields only to the banks within their share, so a wrong prediction costs no late refusal.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap, VecDeque},
+};
 
 use bulwark_types::{batch::MAX_ROW_COUNT, ids::BankId, time::Timestamp};
 
 use crate::{
-    constants::{
-        FAIR_WAIT_FRACTION, FULL_SHARE_MS, LATE_REVIEW_AGES_MS, MARGIN_FACTOR, MAX_WAIT_FRACTION,
-        MEMORY_MS, MIN_BANK_QUEUE_LENGTH, MIN_SHARE_MS, OVERDUE_WAIT_FRACTION,
-        OVERLOAD_WAIT_FRACTION, PREDICTED_WAIT_FRACTION, PRIORITY_SHARES, REFUSAL_SMOOTHING_MS,
-        REVIEW_MS, SMALL_BANK_QUEUE_LENGTH, SMALL_BANK_SHARES, SMOOTHING_MS,
-        UNREFUSED_WAIT_FRACTION,
-    },
+    constants::*,
+    demand::{QueuedRow, RowClass, RowDemand},
     estimates::compute_decay,
     forecast::Forecast,
-    rows::Batch,
 };
 
 /// A bank whose `overload_fraction` is below this has had no refusal for some seconds.
 const MIN_OVERLOAD_FRACTION: f64 = 0.01;
-
-/// A row's priority, the highest first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RowClass {
-    /// An acknowledged job that is collected again. It is never refused.
-    Saved,
-    /// An unsaved row that needs another batch.
-    Repeated,
-    /// A row that has been in no batch.
-    New,
-    /// Becomes `New` once the shard has spare capacity.
-    Background,
-}
-
-/// What the scheduler knows of a row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct RowDemand {
-    /// The submitter.
-    pub bank: BankId,
-    /// When the submitter's agent has received the check.
-    pub received_at: Timestamp,
-    /// The last ledger time for its result.
-    pub cutoff: Timestamp,
-    /// Its cost for a group.
-    pub block_count: u64,
-    /// Its cost for the collection.
-    pub contributor_count: usize,
-    /// Its priority.
-    pub class: RowClass,
-}
-
-#[derive(Clone, Copy)]
-pub struct QueuedRow<K> {
-    pub key: K,
-    pub demand: RowDemand,
-    pub queued_at: Timestamp,
-    /// Set if the row has been collected, and only needs a lease.
-    pub batch: Option<Batch>,
-}
 
 /// What the review of a queued row assumes.
 #[derive(Clone, Copy)]
@@ -69,23 +27,9 @@ pub struct Outlook {
     pub forecast: Forecast,
     /// The time that a row needs after its wait.
     pub required_ms: f64,
-    /// The blocks in flight beyond the shard's window.
-    pub excess_block_count: f64,
-    pub is_overloaded: bool,
     /// For how long rows have waited without interruption.
     pub backlog_ms: u64,
-}
-
-impl<K> QueuedRow<K> {
-    /// Returns when the row is refused, however fast its evaluation would be.
-    pub fn compute_wait_end(&self) -> Timestamp {
-        let remaining_ms = self
-            .demand
-            .cutoff
-            .get_ms_since(self.queued_at)
-            .min(FULL_SHARE_MS);
-        (self.demand.cutoff).subtract_ms(((1.0 - MAX_WAIT_FRACTION) * remaining_ms as f64) as u64)
-    }
+    pub is_overloaded: bool,
 }
 
 /// Each bank's new rows are one flow, and so is each higher class.
@@ -153,8 +97,14 @@ impl Ranking {
     /// Returns whether the first row of `flow` has waited for longer than a review allows.
     fn is_overdue<K>(&self, flow: &Flow<K>) -> bool {
         flow.rows.front().is_some_and(|row| {
-            let spare_ms = row.demand.cutoff.get_ms_since(row.queued_at) as f64 - self.required_ms;
-            self.now.get_ms_since(row.queued_at) as f64 > OVERDUE_WAIT_FRACTION * spare_ms
+            let RowDemand {
+                received_at,
+                cutoff,
+                ..
+            } = row.demand;
+            let spare_ms = cutoff.get_ms_since(received_at) as f64 - self.required_ms;
+            row.batch.is_none()
+                && self.now.get_ms_since(received_at) as f64 > OVERDUE_WAIT_FRACTION * spare_ms
         })
     }
 
@@ -164,6 +114,7 @@ impl Ranking {
         let usage = flow.usage / compute_share(cutoff, self.now);
         let (tier, usage) = match self.has_overdue_row {
             true if flow.demand_shares < PRIORITY_SHARES => (0, usage),
+            true if flow.demand_shares < SMALL_BANK_SHARES && self.is_overdue(flow) => (0, usage),
             true if self.is_overdue(flow) => (1, 0.0),
             _ => (2, usage),
         };
@@ -195,6 +146,9 @@ fn compute_share(cutoff: Timestamp, now: Timestamp) -> f64 {
 
 impl<K: Copy + Ord> FairQueue<K> {
     pub fn advance_time(&mut self, now: Timestamp) {
+        if now.get_ms_since(self.ranking.now) < ATTEMPT_INTERVAL_MS {
+            return;
+        }
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.ranking.now, now));
         let [decay, slow_decay, lasting_decay] = [SMOOTHING_MS, REFUSAL_SMOOTHING_MS, MEMORY_MS]
             .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
@@ -248,13 +202,12 @@ impl<K: Copy + Ord> FairQueue<K> {
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         flow.rows.insert(index, row);
         flow.queued_block_count += row.demand.block_count;
-        if row.batch.is_some() {
-            return;
+        if row.batch.is_none() {
+            flow.arrivals += row.demand.block_count as f64;
+            let age_ms = row.queued_at.get_ms_since(row.demand.received_at);
+            self.offered_block_count +=
+                row.demand.block_count as f64 * compute_decay(age_ms, SMOOTHING_MS);
         }
-        flow.arrivals += row.demand.block_count as f64;
-        let age_ms = row.queued_at.get_ms_since(row.demand.received_at);
-        self.offered_block_count +=
-            row.demand.block_count as f64 * compute_decay(age_ms, SMOOTHING_MS);
     }
 
     pub fn remove_row(&mut self, key: K, demand: &RowDemand) {
@@ -274,11 +227,6 @@ impl<K: Copy + Ord> FairQueue<K> {
             .values()
             .map(|flow| flow.queued_block_count)
             .sum()
-    }
-
-    /// Returns the recently queued blocks per millisecond.
-    pub fn compute_arrival_rate(&self) -> f64 {
-        self.flows.values().map(|flow| flow.arrivals).sum::<f64>() / SMOOTHING_MS
     }
 
     /// Returns the blocks per millisecond that the agents receive. Rows that an outage has held back do not raise it.
@@ -305,6 +253,7 @@ impl<K: Copy + Ord> FairQueue<K> {
     /// and that `try_add` does not accept.
     pub fn take_batch(
         &mut self,
+        max_row_count: usize,
         is_eligible: impl Fn(&QueuedRow<K>) -> bool,
         mut try_add: impl FnMut(&RowDemand) -> bool,
     ) -> Vec<QueuedRow<K>> {
@@ -313,22 +262,21 @@ impl<K: Copy + Ord> FairQueue<K> {
                 .iter_mut()
                 .filter(|(_, flow)| !flow.rows.is_empty()),
         );
-        let mut rows = Vec::new();
-        while rows.len() < MAX_ROW_COUNT
-            && let Some(flow_index) = (0..flows.len())
-                .min_by_key(|&index| self.ranking.rank_flow(flows[index].0, flows[index].1))
+        let ranks = (flows.iter().enumerate())
+            .map(|(index, (id, flow))| Reverse((self.ranking.rank_flow(id, flow), index)));
+        let (mut ranks, mut rows) = (BinaryHeap::from_iter(ranks), Vec::new());
+        while rows.len() < max_row_count
+            && let Some(Reverse((_, flow_index))) = ranks.pop()
         {
-            let ((_, bank), flow) = &mut flows[flow_index];
-            let scanned_count = bank.map_or(usize::MAX, |_| MAX_ROW_COUNT);
+            let (id, flow) = &mut flows[flow_index];
+            let scanned_count = id.1.map_or(usize::MAX, |_| MAX_ROW_COUNT);
             let row = (flow.rows.iter().take(scanned_count).position(&is_eligible))
                 .filter(|&index| try_add(&flow.rows[index].demand))
                 .and_then(|index| flow.remove_at(index));
-            match row {
-                Some(row) => {
-                    flow.usage += row.demand.block_count as f64;
-                    rows.push(row);
-                }
-                None => _ = flows.swap_remove(flow_index),
+            if let Some(row) = row {
+                flow.usage += row.demand.block_count as f64;
+                rows.push(row);
+                ranks.push(Reverse((self.ranking.rank_flow(id, flow), flow_index)));
             }
         }
         rows
@@ -355,7 +303,7 @@ impl<K: Copy + Ord> FairQueue<K> {
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         if (age_ms > REVIEW_MS && !LATE_REVIEW_AGES_MS.contains(&age_ms))
             // A longer timeout needs a longer forecast, and so a longer observation.
-            || (outlook.backlog_ms + REVIEW_MS) * FULL_SHARE_MS < REVIEW_MS * cutoff.get_ms_since(now)
+            || outlook.backlog_ms * FULL_SHARE_MS < REVIEW_MS * cutoff.get_ms_since(now)
             || index == 0
             || (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - flow.overload_fraction)
             || (index < SMALL_BANK_QUEUE_LENGTH && flow.demand_shares < SMALL_BANK_SHARES)
@@ -384,7 +332,7 @@ impl<K: Copy + Ord> FairQueue<K> {
         let count_earlier_blocks = |flow: &Flow<K>| {
             flow.estimate_blocks((flow.rows).partition_point(|other| other.demand.cutoff <= cutoff))
         };
-        outlook.excess_block_count + self.flows.values().map(count_earlier_blocks).sum::<f64>()
+        self.flows.values().map(count_earlier_blocks).sum::<f64>()
             <= outlook.forecast.count_blocks(fraction * spare_ms)
     }
 

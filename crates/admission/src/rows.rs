@@ -3,7 +3,10 @@
 //! Invariant: the queue, the ready set and the sums follow from the rows' stages, since only
 //! [`PendingRows::insert_row`] and [`PendingRows::remove_row`] change them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Add, Sub},
+};
 
 use bulwark_types::{
     ids::{BankId, GroupId},
@@ -11,17 +14,10 @@ use bulwark_types::{
 };
 
 use crate::{
-    constants::MAX_PENDING_ROW_COUNT,
-    queue::{FairQueue, QueuedRow, RowClass, RowDemand},
+    constants::{MAX_BACKGROUND_ROW_COUNT, MAX_PENDING_ROW_COUNT},
+    demand::{Amount, Batch, QueuedRow, RowClass, RowDemand},
+    queue::FairQueue,
 };
-
-/// The batch of a row.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Batch {
-    pub sequence: u64,
-    pub group: GroupId,
-    pub formed_at: Timestamp,
-}
 
 #[derive(Clone, Copy)]
 pub enum Stage {
@@ -31,25 +27,22 @@ pub enum Stage {
     /// It holds no capacity.
     Suspended(Batch),
     Ready(Batch),
-    /// It is ready after a suspension, and needs room again.
-    Resumed(Batch),
-}
-
-/// The rows that will need a lease of one group.
-#[derive(Clone, Copy, Default)]
-pub struct Reservation {
-    pub row_count: u64,
-    pub block_count: u64,
 }
 
 pub struct PendingRows<K> {
     stages: BTreeMap<K, (RowDemand, Stage)>,
     pub queue: FairQueue<K>,
+    /// The background rows wait apart, so that they are no backlog and no demand.
+    pub background: FairQueue<K>,
     /// Saved rows first, and then by cut-off.
     ready_keys: BTreeSet<(bool, Timestamp, K)>,
-    reservations: BTreeMap<GroupId, Reservation>,
-    bank_row_counts: BTreeMap<BankId, u64>,
-    suspended_block_count: u64,
+    /// The rows that will need a lease of each group.
+    reservations: BTreeMap<GroupId, Amount>,
+    banks: BTreeMap<BankId, Amount>,
+    pub collecting: Amount,
+    /// The same by batch. No sum is empty.
+    pub collecting_batches: BTreeMap<Batch, Amount>,
+    pub suspended: Amount,
 }
 
 impl<K> Default for PendingRows<K> {
@@ -57,23 +50,47 @@ impl<K> Default for PendingRows<K> {
         Self {
             stages: BTreeMap::new(),
             queue: FairQueue::default(),
+            background: FairQueue::default(),
             ready_keys: BTreeSet::new(),
             reservations: BTreeMap::new(),
-            bank_row_counts: BTreeMap::new(),
-            suspended_block_count: 0,
+            banks: BTreeMap::new(),
+            collecting: Amount::default(),
+            collecting_batches: BTreeMap::new(),
+            suspended: Amount::default(),
         }
     }
 }
 
 impl<K: Copy + Ord> PendingRows<K> {
-    fn update_sums(&mut self, demand: &RowDemand, stage: Stage, apply: fn(&mut u64, u64)) {
-        apply(self.bank_row_counts.entry(demand.bank).or_default(), 1);
-        if let Stage::Collecting(batch) | Stage::Ready(batch) | Stage::Resumed(batch) = stage {
-            let reservation = self.reservations.entry(batch.group).or_default();
-            apply(&mut reservation.row_count, 1);
-            apply(&mut reservation.block_count, demand.block_count);
-        } else if let Stage::Suspended(_) = stage {
-            apply(&mut self.suspended_block_count, demand.block_count);
+    fn update_sums(
+        &mut self,
+        demand: &RowDemand,
+        stage: Stage,
+        apply: fn(Amount, Amount) -> Amount,
+    ) {
+        let update_sum = |sum: &mut Amount| *sum = apply(*sum, demand.into());
+        update_sum(self.banks.entry(demand.bank).or_default());
+        if let Stage::Collecting(batch) | Stage::Ready(batch) = stage {
+            update_sum(self.reservations.entry(batch.group).or_default());
+        }
+        match stage {
+            Stage::Collecting(batch) => {
+                update_sum(&mut self.collecting);
+                let sum = self.collecting_batches.entry(batch).or_default();
+                update_sum(sum);
+                if sum.row_count == 0 {
+                    self.collecting_batches.remove(&batch);
+                }
+            }
+            Stage::Suspended(_) => update_sum(&mut self.suspended),
+            Stage::QueuedSince(..) | Stage::Ready(_) => {}
+        }
+    }
+
+    fn get_queue(&mut self, class: RowClass) -> &mut FairQueue<K> {
+        match class {
+            RowClass::Background => &mut self.background,
+            _ => &mut self.queue,
         }
     }
 
@@ -81,26 +98,29 @@ impl<K: Copy + Ord> PendingRows<K> {
     pub fn insert_row(&mut self, key: K, demand: RowDemand, stage: Stage) {
         self.remove_row(key);
         self.stages.insert(key, (demand, stage));
-        self.update_sums(&demand, stage, |sum, value| *sum += value);
+        self.update_sums(&demand, stage, Add::add);
         match stage {
-            Stage::QueuedSince(queued_at, batch) => self.queue.insert_row(QueuedRow {
-                key,
-                demand,
-                queued_at,
-                batch,
-            }),
-            Stage::Ready(_) | Stage::Resumed(_) => {
-                _ = self.ready_keys.insert(rank_ready_row(key, &demand))
+            Stage::QueuedSince(queued_at, batch) => {
+                self.get_queue(demand.class).insert_row(QueuedRow {
+                    key,
+                    demand,
+                    queued_at,
+                    batch,
+                })
             }
+            Stage::Ready(_) => _ = self.ready_keys.insert(rank_ready_row(key, &demand)),
             Stage::Collecting(_) | Stage::Suspended(_) => {}
         }
     }
 
     pub fn remove_row(&mut self, key: K) {
         if let Some((demand, stage)) = self.stages.remove(&key) {
-            self.update_sums(&demand, stage, |sum, value| *sum -= value);
-            self.queue.remove_row(key, &demand);
-            self.ready_keys.remove(&rank_ready_row(key, &demand));
+            self.update_sums(&demand, stage, Sub::sub);
+            match stage {
+                Stage::QueuedSince(..) => self.get_queue(demand.class).remove_row(key, &demand),
+                Stage::Ready(_) => _ = self.ready_keys.remove(&rank_ready_row(key, &demand)),
+                Stage::Collecting(_) | Stage::Suspended(_) => {}
+            }
         }
     }
 
@@ -123,25 +143,27 @@ impl<K: Copy + Ord> PendingRows<K> {
         }
     }
 
-    pub fn has_memory(&self, bank: BankId) -> bool {
-        let bank_row_count = self.bank_row_counts.get(&bank).copied().unwrap_or(0);
-        bank_row_count as usize + self.stages.len() < MAX_PENDING_ROW_COUNT
+    /// Returns whether the bank of `demand` has fewer rows than remain free.
+    pub fn has_memory(&self, demand: &RowDemand) -> bool {
+        let bank_row_count = self.banks.get(&demand.bank).map_or(0, |sum| sum.row_count) as usize;
+        match demand.class {
+            RowClass::Saved | RowClass::Repeated => true,
+            RowClass::New => bank_row_count + self.stages.len() < MAX_PENDING_ROW_COUNT,
+            RowClass::Background => {
+                bank_row_count + self.background.count_rows() < MAX_BACKGROUND_ROW_COUNT
+            }
+        }
     }
 
-    /// Iterates over the ready rows in the order of their leases, each with whether it was suspended.
-    pub fn list_ready_rows(&self) -> impl Iterator<Item = (K, RowDemand, Batch, bool)> {
+    /// Iterates over the ready rows in the order of their leases.
+    pub fn list_ready_rows(&self) -> impl Iterator<Item = (K, RowDemand, Batch)> {
         (self.ready_keys.iter()).filter_map(|&(_, _, key)| match self.get_row(key)? {
-            (demand, Stage::Ready(batch)) => Some((key, demand, batch, false)),
-            (demand, Stage::Resumed(batch)) => Some((key, demand, batch, true)),
+            (demand, Stage::Ready(batch)) => Some((key, demand, batch)),
             _ => None,
         })
     }
 
-    pub fn count_suspended_blocks(&self) -> u64 {
-        self.suspended_block_count
-    }
-
-    pub fn get_reservation(&self, group: GroupId) -> Reservation {
+    pub fn get_reservation(&self, group: GroupId) -> Amount {
         self.reservations.get(&group).copied().unwrap_or_default()
     }
 }

@@ -48,6 +48,8 @@ pub(crate) struct Changes {
     pub calls: Vec<Call>,
     pub outcomes: Vec<(usize, Outcome)>,
     pub stalled_rows: RowSet,
+    /// An open row, if half of the banks have voted.
+    pub majority_row: Option<usize>,
     /// `None` if no row collects any more.
     pub next_poll_time: Option<Timestamp>,
 }
@@ -409,6 +411,9 @@ impl Batch {
         }
 
         (self.sources).retain(|_, source| !(source.uncounted_rows & self.open_rows).is_empty());
+        if 2 * self.count_silent_banks() <= self.asked_bank_count {
+            changes.majority_row = self.open_rows.iter().next();
+        }
         let conditions = CallConditions {
             open_rows: self.open_rows,
             saved_rows: self.saved_rows,

@@ -561,6 +561,9 @@ impl<K: Copy + Ord> Sequencer<K> {
         }));
         self.has_scheduler_event |=
             !changes.stalled_rows.is_empty() || !changes.outcomes.is_empty();
+        if let Some(index) = changes.majority_row {
+            self.scheduler.record_majority(keys[index], now);
+        }
         for index in changes.stalled_rows.iter() {
             self.scheduler.suspend_row(keys[index], now);
         }

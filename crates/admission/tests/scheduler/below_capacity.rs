@@ -61,7 +61,6 @@ fn shared_host_refuses_nothing_at_the_peak() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn two_agents_for_each_bank_refuse_nothing_at_the_peak() {
     let mut requirements = Requirements::default();
     for round_trip_ms in [5, 35, 75] {
@@ -74,21 +73,27 @@ fn two_agents_for_each_bank_refuse_nothing_at_the_peak() {
 }
 
 /// The capacity and the jitter are those of 100 workers on contended hosts.
-#[test]
-#[should_panic(expected = "only known misses")]
-fn cold_shard_refuses_nothing_at_the_peak_beside_slow_banks_or_disks() {
+fn check_cold_start(fault: Fault) {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {
-        for fault in [Fault::BusyBank(400, 800), Fault::SlowFsync(300)] {
-            let jobs = run_scenario(&Scenario {
-                jitter_ms: 60.0,
-                fault: Some((0, fault)),
-                ..build_short_scenario(bottleneck, 1800.0, PEAK_RATE)
-            });
-            let name = format!("cold, {bottleneck:?}, {fault:?}");
-            requirements.require_all_on_time(&name, jobs.iter());
-        }
+        let jobs = run_scenario(&Scenario {
+            jitter_ms: 60.0,
+            fault: Some((0, fault)),
+            ..build_short_scenario(bottleneck, 1800.0, PEAK_RATE)
+        });
+        requirements.require_all_on_time(&format!("cold, {bottleneck:?}, {fault:?}"), jobs.iter());
     }
+}
+
+#[test]
+fn cold_shard_refuses_nothing_at_the_peak_beside_a_slow_bank() {
+    check_cold_start(Fault::BusyBank(400, 800));
+}
+
+#[test]
+#[should_panic(expected = "only known misses")]
+fn cold_shard_refuses_nothing_at_the_peak_beside_slow_disks() {
+    check_cold_start(Fault::SlowFsync(300));
 }
 
 #[test]
@@ -121,7 +126,6 @@ fn small_shard_refuses_nothing_while_fsync_is_slow() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn nothing_is_refused_near_the_capacity() {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {

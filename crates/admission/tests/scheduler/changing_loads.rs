@@ -6,7 +6,6 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn goodput_follows_a_loss_of_capacity() {
     let mut requirements = Requirements::default();
     for bottleneck in [Bottleneck::LeaderLink, Bottleneck::SharedHost] {
@@ -81,7 +80,6 @@ fn burst_with_a_short_timeout_within_the_window_is_not_refused() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn new_burst_does_not_displace_the_largest_bank_of_the_peak() {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {
@@ -135,7 +133,6 @@ fn stuck_jobs_with_long_timeouts_cause_no_refusal_while_they_are_live() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn slight_overload_from_a_cold_start_keeps_goodput_and_deadlines() {
     let mut requirements = Requirements::default();
     for bottleneck in BOTTLENECKS {

@@ -279,3 +279,51 @@ fn background_rows_keep_the_reserve_of_their_only_group() {
         );
     }
 }
+
+#[test]
+fn batches_are_spaced_while_many_rows_wait_for_a_silent_bank() {
+    let groups = [GroupSupply {
+        rate: StageRate::default(),
+        ..build_group(0, 1000)
+    }];
+    let demand = build_demand(0, 3000, RowClass::New);
+    let (scheduler, mut batch_counts) = (&mut Scheduler::default(), [0; 2]);
+    for elapsed_ms in (0..2000).step_by(5) {
+        scheduler.enqueue_row(elapsed_ms as usize, demand, START.add_ms(elapsed_ms));
+        let keys = list_collected_keys(poll_at(scheduler, &groups, elapsed_ms));
+        batch_counts[elapsed_ms as usize / 1000] += usize::from(!keys.is_empty());
+        (keys.into_iter()).for_each(|key| scheduler.suspend_row(key, START.add_ms(elapsed_ms)));
+    }
+    assert!(batch_counts[1] <= 40, "{batch_counts:?}");
+    assert!(scheduler.count_queued_rows() <= 20);
+}
+
+/// The group's second lease takes ten times as long as the others, as on hosts that have been idle.
+#[test]
+fn slow_lease_refuses_no_later_row_of_an_idle_shard() {
+    let mut groups = [GroupSupply {
+        rate: StageRate::default(),
+        ..build_group(0, 100)
+    }];
+    let scheduler = &mut Scheduler::default();
+    for (key, duration_ms) in [20, 200, 20, 20].into_iter().enumerate() {
+        let start_ms = 500 * key as u64;
+        let demand = RowDemand {
+            received_at: START.add_ms(start_ms),
+            ..build_demand(0, start_ms + 150, RowClass::New)
+        };
+        scheduler.enqueue_row(key, demand, START.add_ms(start_ms));
+        assert_eq!(
+            poll_at(scheduler, &groups, start_ms),
+            [build_batch(0, &[key])]
+        );
+        scheduler.mark_ready(key, START.add_ms(start_ms + 5));
+        assert_eq!(
+            poll_at(scheduler, &groups, start_ms + 5),
+            [build_lease(0, &[key])]
+        );
+        let end_ms = start_ms + 5 + duration_ms;
+        (groups[0].rate).record_result(BLOCK_COUNT, duration_ms, START.add_ms(end_ms));
+        assert_eq!(poll_at(scheduler, &groups, end_ms), []);
+    }
+}

@@ -7,9 +7,9 @@ mod changing_loads;
 mod decisions;
 mod known_misses;
 mod model;
-mod open_bugs;
 mod overload;
 mod recovery;
+mod small_shard;
 
 use std::ops::Range;
 
@@ -80,6 +80,8 @@ struct Summary {
     latencies_ms: [u64; 2],
     refusal_latencies_ms: [u64; 2],
     batch_count: usize,
+    /// The admitted rows that waited between their collection and their lease, in percent.
+    delayed_lease_percent: f64,
 }
 
 fn summarize_jobs<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) -> Summary {
@@ -100,6 +102,12 @@ fn summarize_jobs<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) -> Summary {
             .count(),
         latencies_ms: compute_percentiles(Outcome::OnTime),
         refusal_latencies_ms: compute_percentiles(Outcome::Refused),
+        delayed_lease_percent: compute_percent(
+            select_jobs(Outcome::OnTime)
+                .filter(|job| job.lease_wait_ms > 0)
+                .count(),
+            select_jobs(Outcome::OnTime).count(),
+        ),
         batch_count: row_counts
             .map(|count| 1.0 / count as f64)
             .sum::<f64>()

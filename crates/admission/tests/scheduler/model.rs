@@ -128,6 +128,9 @@ pub struct Job {
     pub latency_ms: u64,
     /// The rows of its last batch, or 0 if no bank was asked.
     pub batch_row_count: usize,
+    /// When it had its last vote, and the time from then to its lease.
+    ready_at_ms: u64,
+    pub lease_wait_ms: u64,
     pub is_background: bool,
     is_saved: bool,
 }
@@ -135,6 +138,7 @@ pub struct Job {
 #[derive(Clone, Copy)]
 enum Step {
     Submit,
+    RecordMajority,
     Suspend,
     MarkReady,
     CommitLease,
@@ -252,6 +256,8 @@ fn draw_jobs(scenario: &Scenario, rng: &mut ChaCha8Rng) -> Vec<Job> {
                 outcome: Outcome::Pending,
                 latency_ms: 0,
                 batch_row_count: 0,
+                ready_at_ms: 0,
+                lease_wait_ms: 0,
                 is_background: false,
                 is_saved: false,
             });
@@ -484,6 +490,8 @@ impl Model<'_> {
             outcome: Outcome::Pending,
             latency_ms: 0,
             batch_row_count: 0,
+            ready_at_ms: 0,
+            lease_wait_ms: 0,
             is_background: true,
             is_saved: false,
         });
@@ -563,10 +571,14 @@ impl Model<'_> {
             1 => served_at_ms,
             _ => served_at_ms.next_multiple_of(SIBLING_EXCHANGE_MS) + SIBLING_EXCHANGE_MS,
         };
-        let voted_at_ms = served_at_ms
-            + self.draw_network_ms(1.0)
-            + self.rng.random_range(2..6)
-            + self.draw_jitter_ms(1.0);
+        let answer_ms = self.draw_network_ms(1.0) + self.rng.random_range(2..6);
+        let voted_at_ms = served_at_ms + answer_ms + self.draw_jitter_ms(1.0);
+        // Only the slowest bank has the jitter, the faults and a full CPU.
+        let majority_at_ms = match self.scenario.bottleneck {
+            Bottleneck::AgentCpu => now_ms,
+            _ => served_at_ms,
+        };
+        self.schedule_step(majority_at_ms + answer_ms, Step::RecordMajority, batch);
         let (silent_since_ms, last_vote_ms) = match self.get_fault() {
             Some((start_ms, Fault::SlowBank(delay_ms))) => (start_ms, now_ms + delay_ms),
             Some((_, Fault::BusyBank(min_ms, max_ms))) => {
@@ -605,7 +617,10 @@ impl Model<'_> {
             (supply.stock_block_count.checked_sub(block_count)).expect("a lease fits in the stock");
         supply.leased_row_count += row_count as u64;
         supply.leased_block_count += block_count;
-        (batch.rows.iter()).for_each(|&index| self.jobs[index].is_saved = true);
+        for &index in &batch.rows {
+            let job = &mut self.jobs[index];
+            (job.is_saved, job.lease_wait_ms) = (true, self.now_ms - job.ready_at_ms);
+        }
         let committed_at_ms = self.draw_commit_time(row_count);
         self.schedule_step(committed_at_ms, Step::CommitLease, &batch);
         let served_at_ms = match self.scenario.bottleneck {
@@ -628,8 +643,14 @@ impl Model<'_> {
         let indexes = batch.rows.iter().copied();
         match step {
             Step::Submit => indexes.for_each(|index| self.enqueue_job(index, RowClass::New)),
+            Step::RecordMajority => {
+                indexes.for_each(|index| self.scheduler.record_majority(index, now))
+            }
             Step::Suspend => indexes.for_each(|index| self.scheduler.suspend_row(index, now)),
-            Step::MarkReady => indexes.for_each(|index| self.scheduler.mark_ready(index, now)),
+            Step::MarkReady => indexes.for_each(|index| {
+                self.jobs[index].ready_at_ms = now.0;
+                self.scheduler.mark_ready(index, now)
+            }),
             Step::CommitLease => (self.scheduler).record_commit(now.0 - batch.started_at_ms, now),
             Step::Lapse => indexes.for_each(|index| self.enqueue_job(index, RowClass::Saved)),
             Step::CommitResults { finished_at_ms } => {

@@ -88,6 +88,11 @@ fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
                 1.0,
             ),
             (
+                "percent not leased at once",
+                summary.delayed_lease_percent,
+                1.0,
+            ),
+            (
                 "percent lost by light banks",
                 compute_percent(lost_count, light_jobs.count()),
                 1.0,
@@ -115,7 +120,6 @@ fn overload_of_a_shard_near_the_peak_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn overload_of_a_slow_shard_is_refused() {
     check_overload(CAPACITY / 5.0, 5, 64);
 }
@@ -238,7 +242,6 @@ fn require_deadlines(requirements: &mut Requirements, scenario: &Scenario) {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn cold_shard_with_a_very_low_capacity_finishes_its_admitted_jobs() {
     let requirements = &mut Requirements::default();
     for bottleneck in BOTTLENECKS.into_iter().chain([Bottleneck::Evaluation]) {
@@ -263,7 +266,6 @@ fn cold_shard_with_a_very_low_capacity_finishes_its_admitted_jobs() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn admitted_jobs_survive_a_loss_of_capacity() {
     let requirements = &mut Requirements::default();
     for bottleneck in BOTTLENECKS.into_iter().chain([Bottleneck::Evaluation]) {

@@ -1,20 +1,19 @@
-//! Each test asserts the promised behaviour, and is expected to fail. See `docs/known-issues.md`.
+//! Two groups on one host, as `bulwark up` starts them.
 
 use crate::{
     model::{Fault, run_scenario},
     *,
 };
 
-/// Panics with `bug` if over 1% of `jobs` were refused or late.
-fn require_on_time<'a>(bug: &str, jobs: impl Iterator<Item = &'a Job> + Clone) {
+/// Panics if over 1% of `jobs` were refused or late.
+fn require_on_time<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) {
     let summary = summarize_jobs(jobs);
     let is_met = 100 * summary.on_time_count >= 99 * summary.offered_count;
-    assert!(is_met, "{bug}: checks are refused or late: {summary:?}");
+    assert!(is_met, "checks are refused or late: {summary:?}");
 }
 
 fn run_small_shard(loads: Vec<Load>, fault: Option<(u64, Fault)>) -> Vec<Job> {
     run_scenario(&Scenario {
-        seed: 1,
         group_count: 2,
         capacity: 500.0,
         loads,
@@ -24,20 +23,18 @@ fn run_small_shard(loads: Vec<Load>, fault: Option<(u64, Fault)>) -> Vec<Job> {
 }
 
 #[test]
-#[should_panic(expected = "LOAD1: checks are refused")]
 fn cold_shard_with_slow_disks_admits_its_checks() {
     let jobs = run_small_shard(
         vec![build_load(100.0, 3000)],
         Some((0, Fault::SlowFsync(300))),
     );
-    require_on_time("LOAD1", jobs.iter().filter(|job| job.arrival_ms > 15_000));
+    require_on_time(jobs.iter().filter(|job| job.arrival_ms > 15_000));
 }
 
 #[test]
-#[should_panic(expected = "LOAD9: checks are refused")]
 fn backlog_with_long_timeouts_costs_a_small_bank_nothing() {
     let loads = [(0, 800.0, 30_000), (1, 10.0, 400)]
         .map(|(bank, rate, timeout_ms)| build_bank_load(bank, rate, timeout_ms, 0..DURATION_MS));
     let jobs = run_small_shard(loads.into(), None);
-    require_on_time("LOAD9", jobs.iter().filter(|job| job.bank == 1));
+    require_on_time(jobs.iter().filter(|job| job.bank == 1));
 }

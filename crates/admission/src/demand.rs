@@ -1,0 +1,119 @@
+//! What the scheduler knows of a row.
+
+use std::ops::{Add, Sub};
+
+use bulwark_types::{
+    ids::{BankId, GroupId},
+    time::Timestamp,
+};
+
+use crate::constants::*;
+
+/// A row's priority, the highest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RowClass {
+    /// An acknowledged job that is collected again. It is never refused.
+    Saved,
+    /// An unsaved row that needs another batch.
+    Repeated,
+    /// A row that has been in no batch.
+    New,
+    /// A new row that starts only while the shard has spare capacity.
+    Background,
+}
+
+/// What the scheduler knows of a row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RowDemand {
+    /// The submitter.
+    pub bank: BankId,
+    /// When the submitter's agent has received the check.
+    pub received_at: Timestamp,
+    /// The last ledger time for its result.
+    pub cutoff: Timestamp,
+    /// Its cost for a group.
+    pub block_count: u64,
+    /// Its cost for the collection.
+    pub contributor_count: usize,
+    /// Its priority.
+    pub class: RowClass,
+}
+
+#[derive(Clone, Copy)]
+pub struct QueuedRow<K> {
+    pub key: K,
+    pub demand: RowDemand,
+    pub queued_at: Timestamp,
+    /// Set if the row has been collected, and only needs a lease.
+    pub batch: Option<Batch>,
+}
+
+impl<K> QueuedRow<K> {
+    /// Returns when the row is refused, however fast its evaluation would be.
+    pub fn compute_wait_end(&self, is_overload_lasting: bool) -> Timestamp {
+        if self.demand.class == RowClass::Background {
+            let remaining_ms = self.demand.cutoff.get_ms_since(self.queued_at) as f64;
+            return (self.queued_at).add_ms((BACKGROUND_WAIT_FRACTION * remaining_ms) as u64);
+        }
+        let remaining_ms = self
+            .demand
+            .cutoff
+            .get_ms_since(self.queued_at)
+            .min(FULL_SHARE_MS);
+        (self.demand.cutoff).subtract_ms(
+            ((1.0
+                - if is_overload_lasting {
+                    UNREFUSED_WAIT_FRACTION
+                } else {
+                    MAX_WAIT_FRACTION
+                })
+                * remaining_ms as f64) as u64,
+        )
+    }
+}
+
+/// The batch of a row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Batch {
+    pub sequence: u64,
+    pub group: GroupId,
+    pub formed_at: Timestamp,
+}
+
+/// A number of rows, and their blocks.
+#[derive(Clone, Copy, Default)]
+pub struct Amount {
+    pub row_count: u64,
+    pub block_count: u64,
+}
+
+impl From<&RowDemand> for Amount {
+    fn from(demand: &RowDemand) -> Self {
+        Self {
+            row_count: 1,
+            block_count: demand.block_count,
+        }
+    }
+}
+
+impl Add for Amount {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            row_count: self.row_count + other.row_count,
+            block_count: self.block_count + other.block_count,
+        }
+    }
+}
+
+impl Sub for Amount {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            row_count: self.row_count - other.row_count,
+            block_count: self.block_count - other.block_count,
+        }
+    }
+}
