@@ -1,7 +1,68 @@
 # Telling latency from a queue
 
-This replaces the windows and load states of [the leader's scheduler](admission-scheduler.md).
+This replaces the windows and load states of [the leader's scheduler](admission-scheduler.md) and [their recovery](admission-recovery.md). The fair queue and its predictions stay.
+
+## Problem
+
+The former scheduler passed its model, and was the bound on separate machines. With 100 workers that could finish 1,830 checks/s:
+
+| Run | Checks on time in each second |
+|---|---|
+| Cold, 3,500/s offered | 850, 80, 576, 824, 1,279 |
+| The same, with one agent machine held to a third | 326, 0, 193, 241, 379, 190, and over 1,000 only after 10 s. The workers were 59% idle. |
+| Cold, 500/s, two agents for each bank | 439, 162, 287, 447 |
+
+On those machines the delay hardly followed the load: 50 rows in flight took 500 ms, and 900 took 650 ms. After its first refusal, the scheduler took any such delay for a queue. It allowed for slow disks only under a steady load, and for a slow bank only after losing 40% of its throughput.
+
+## Options
+
+Each ran the whole model on seed 1, with the restored runs and no exemptions: about 1,250 requirements. Most steps changed several things.
+
+| Design | Misses | What failed |
+|---|---|---|
+| The former scheduler | 54 | 99% refused with slow disks, and 4 to 24% in a cold start beside a slow bank |
+| That, with every collected batch leased whole | 53, of which 13 new | Full links lost goodput, and bursts at 60 ms were refused. So that change could not land alone. |
+| That, with allowances for disks and short timeouts | Not counted | Slow disks still cost 52 to 64%, and a small bank 45% |
+| Queueing times that each resource reports | Not built | A model-written prototype lost 99.8% of its goodput when a slow agent's latency was reported as a queue |
+| One window for collections and one for leases. A stage below 80% of its peak rate has no queue. | 159 | On a shared host the two loops oscillated. Bursts inflated the peak, so the target rose to its limit, and up to 26% were late. |
+| One window. A delay is latency if it does not follow the load. The rate is what ends during a flight. | 151 | Single samples are too noisy |
+| The rate is the mean load over the mean delay | 154 | Slow banks passed. The leader's link oscillated, since a row crosses it three times, and up to 26% were discarded. |
+| That, with a second window for collections | 82 | A starved agent held that window just below its delay for good: 38% refused |
+| That, with periodic probes, and that window only beside slow commits | 135 | Probes added noise, and one run lost 88% |
+| One window. The slowest bank and the disks are measured, and a steady load is optimistic. | 139 | The link again |
+| That, with a queue remembered for 1.2 s and paced, and stalls ignored | 103 | False latency on the link |
+| That, with no latency learned during a shared queue, and a stall's backlog dropped | 68 | The first burst's own queue counted as latency |
+| That, with the latency bounded by six round trips, and the predicted stock corrected | 37 | Small shards had up to 13% late |
+| **As built**: the target is at most 1 s, and rows that have waited need the slowest flight's time | **26** | Below |
+
+The new input is the time at which half of a batch's banks have voted. A queue at the leader delays that too, and a slow bank does not.
+
+## What the model missed
+
+The version with 28 misses was worse than release 28eb9ef9 on processes.
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| Ledger links of 5 Mbit/s | 69 to 97% on time | Commits took 800 ms while votes took 150, which looked like a slow disk. In the model both share one queue. | Unless the load is steady, only a commit without load measures the disks. A slower one shows a shared queue, and limits the batches. Then 394 of 394, twice. |
+| Separate machines, one starved | 2% late, 170 incomplete, windows of 6,700 rows at 1,300/s | A suspended batch's flight began at its lease, so a burst of them proved ten times the real rate | Such batches prove only the lasting rate. Any flight proves at most twice what has ended during it. No batch starts behind two that have collected for 1.2 s. |
+| The same | 6 s from 350 to 1,300/s, at half of the target delay | One slow round started the pacing of a saturated shard | The queue ends with two short flights, and the pacing follows the target over the delay |
+
+A limit of 800 ms on collections fought the window in the model: 17 more misses, and light banks lost up to 2.7%.
+
+## Seeds that nothing was tuned on
+
+SEEDS
+
+The constants were chosen on seed 1, with seeds 2 to 5 for a few runs. The last three (`BANK_QUEUE_FACTOR` and the ends of `SATURATED_INTERVALS_MS`) were picked so that seed 1 misses nothing that it met before. Their neighbours miss one to four such requirements, so that is luck and no margin.
 
 ## Not solved
 
-`known_misses.rs` lists the requirements that the scheduler misses.
+| Case | Cause |
+|---|---|
+| A cold shard with an fsync of 300 ms loses 4 to 24% of 15 s at the peak, nearly all in the first 4 s | A round takes 1.2 s, and the window only doubles. A larger first window makes a shard of low capacity late. |
+| A dead bank at 75 ms costs up to 2% of 30 s; before, 0.2% | Those rows have about as much time left as an evaluation takes. All their batches are now leased at once, which delays the next rows. |
+| Late 429s at the start of a fourfold overload, at 35 ms or with two agents | The capacity shows only after three rounds. Refusing sooner also refuses a cold start below the capacity. |
+| A saturated agent keeps up to 0.9 s in its queue | Its delay counts as the slowest bank's. A smaller allowance costs a slow bank over 10% of the goodput. |
+| A submitter's own full link, and the spare capacity of reviews | Unchanged |
+
+The interval between batches was not shortened, although it is most of the 19 ms that a check waits in the queue of four shards. At 125 batches/s of four rows, the agent machines were 60 to 80% busy at only 500 checks/s. It is now at least a third of a collection's time, where it was a quarter.

@@ -25,3 +25,5 @@ So few seeds do not tell these apart: the pacing answers the cause, but no gain 
 
 **Open.** A new leader's first throughput is still too high, and seed 3 refused checks in every variant that ran it. One likely cause is `TAKEOVER_REQUIRED_MS`, which rows that have waited for the handover no longer meet.
 The handover itself gains nothing, since every replica has the same link. Until this is fixed, any change of a message's size can make the test fail again.
+
+**Later.** In [the new window](../admission-latency-and-queue.md), the former leader's leases prove no rate, a new leader spaces its first batches, and the takeover's required times are gone. A full link no longer changes the leader.

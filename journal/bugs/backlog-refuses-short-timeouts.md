@@ -1,0 +1,13 @@
+# One bank's backlog cost small banks their checks with short timeouts (LOAD9, LOAD10)
+
+**Found by** an independent model tester.
+
+**Symptom.** Beside a backlog with 30 s timeouts, 12 to 30% of the checks with 400 ms got 429. An idle shard refused up to 17% of those with 250 ms.
+
+**Cause.** The windows kept 350 to 850 ms of queue in flight whatever the timeouts, so a row needed more than it had. On an idle shard, one slow sample set the time that the next rows needed.
+
+**Fix.** In [the new window](../admission-latency-and-queue.md), the queue in flight is 8% of the shortest recent timeout. The predicted delay is at most the shortest one plus the work in flight.
+
+**Test.** `backlog_with_long_timeouts_costs_a_small_bank_nothing` (99% refused without the fix), and `slow_lease_refuses_no_later_row_of_an_idle_shard`, which was not run without it. On processes the small banks got all 201 verdicts.
+
+**Cost.** While such timeouts are in use, an overloaded shard has smaller batches: about 15% less goodput in the model.

@@ -1,0 +1,13 @@
+# A cold shard with slow disks refused nearly every check (LOAD1, LOAD5)
+
+**Found by** an independent model tester, and runs on separate machines.
+
+**Symptom.** With an fsync of 300 ms at every replica, a cold shard admitted about one check a second for as long as that lasted. With two agents for each bank, half of the peak's checks of the first 8 s got 429.
+
+**Cause.** The windows allowed for slow disks and banks only under a steady load, which a cold shard never reached. After the first refusal any long delay counted as a queue, so the window shrank in each round.
+
+**Fix.** In [the new window](../admission-latency-and-queue.md), the disks and the slowest bank are measured where they occur, under every load.
+
+**Test.** `cold_shard_with_slow_disks_admits_its_checks` (99.8% refused without the fix) and `cold_shard_refuses_nothing_at_the_peak_beside_a_slow_bank` (4 to 24%). On processes, all 1,500 checks of the last 15 s got their verdict. On separate machines, a cold start with two agents refused nothing.
+
+**Cost.** At the peak's rate, the first seconds with such disks still lose checks.
