@@ -44,10 +44,12 @@ The version with 28 misses was worse than release 28eb9ef9 on processes.
 | Run | Result | Cause | Change |
 |---|---|---|---|
 | Ledger links of 5 Mbit/s | 69 to 97% on time | Commits took 800 ms while votes took 150, which looked like a slow disk. In the model both share one queue. | Unless the load is steady, only a commit without load measures the disks. A slower one shows a shared queue, and limits the batches. Then 394 of 394, twice. |
-| Separate machines, one starved | 2% late, 170 incomplete, windows of 6,700 rows at 1,300/s | A suspended batch's flight began at its lease, so a burst of them proved ten times the real rate | Such batches prove only the lasting rate. Any flight proves at most twice what has ended during it. No batch starts behind two that have collected for 1.2 s. |
+| Separate machines, one starved | 2% late, 170 incomplete, windows of 6,700 rows at 1,300/s | A suspended batch's flight began at its lease, so a burst of them proved ten times the real rate | Such batches prove only the lasting rate. Any flight proves at most twice what has ended during it. |
 | The same | 6 s from 350 to 1,300/s, at half of the target delay | One slow round started the pacing of a saturated shard | The queue ends with two short flights, and the pacing follows the target over the delay |
 
-A limit of 800 ms on collections fought the window in the model: 17 more misses, and light banks lost up to 2.7%.
+That version had 1,319 checks/s beside a throttled agent machine, with 3 late and none expired or incomplete. The former scheduler had 1,488/s and none late, in one run each, and its last vote took 379 ms instead of 883.
+
+It also started no batch behind two that had collected for 1.2 s. That rule was removed, and the machines were not run again: a backlogged agent then drained its queue, looked like a paused one, and was left out of verdicts in two tests of the sequencer. At 800 ms the rule also fought the window in the model, with about 12 more misses.
 
 ## Seeds that nothing was tuned on
 

@@ -50,8 +50,6 @@ pub const QUEUE_MEMORY_MS: f64 = 1200.0;
 pub const SHARED_QUEUE_MS: f64 = 100.0;
 /// No batch starts behind one that has waited this much further for that.
 pub const MAX_SHARED_QUEUE_MS: f64 = 270.0;
-/// Nor behind several that have waited this long for their last vote.
-pub const MAX_COLLECTION_MS: f64 = 1200.0;
 /// A longer time without a result is a stall, if [`MIN_STALL_ROW_COUNT`] rows could have finished in it.
 pub const MIN_STALL_MS: f64 = 400.0;
 pub const MIN_STALL_ROW_COUNT: f64 = 10.0;

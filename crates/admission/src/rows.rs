@@ -40,8 +40,6 @@ pub struct PendingRows<K> {
     reservations: BTreeMap<GroupId, Amount>,
     banks: BTreeMap<BankId, Amount>,
     pub collecting: Amount,
-    /// The same by batch. No sum is empty.
-    pub collecting_batches: BTreeMap<Batch, Amount>,
     pub suspended: Amount,
 }
 
@@ -55,7 +53,6 @@ impl<K> Default for PendingRows<K> {
             reservations: BTreeMap::new(),
             banks: BTreeMap::new(),
             collecting: Amount::default(),
-            collecting_batches: BTreeMap::new(),
             suspended: Amount::default(),
         }
     }
@@ -74,14 +71,7 @@ impl<K: Copy + Ord> PendingRows<K> {
             update_sum(self.reservations.entry(batch.group).or_default());
         }
         match stage {
-            Stage::Collecting(batch) => {
-                update_sum(&mut self.collecting);
-                let sum = self.collecting_batches.entry(batch).or_default();
-                update_sum(sum);
-                if sum.row_count == 0 {
-                    self.collecting_batches.remove(&batch);
-                }
-            }
+            Stage::Collecting(_) => update_sum(&mut self.collecting),
             Stage::Suspended(_) => update_sum(&mut self.suspended),
             Stage::QueuedSince(..) | Stage::Ready(_) => {}
         }

@@ -128,15 +128,11 @@ impl<K: Copy + Ord> Scheduler<K> {
                     |batch| batch.group == group,
                 )
         };
-        // A longer queue at a bank adds no throughput. One slow batch alone shows none.
-        let is_bank_full = (self.rows.collecting_batches.keys().nth(1))
-            .is_some_and(|batch| now >= batch.formed_at.add_ms(MAX_COLLECTION_MS as u64));
         let is_collecting = self.rows.collecting.row_count > 0;
-        let selection =
-            match is_bank_full || self.measurements.is_shared_queue_full(is_collecting, now) {
-                true => None,
-                false => self.select_group(leading_rows, load, is_eligible),
-            };
+        let selection = match self.measurements.is_shared_queue_full(is_collecting, now) {
+            true => None,
+            false => self.select_group(leading_rows, load, is_eligible),
+        };
         let Some((index, row_index)) = selection else {
             if self.rows.queue.count_rows() > MAX_ROW_COUNT {
                 self.attempt_time = now.add_ms(ATTEMPT_INTERVAL_MS);
