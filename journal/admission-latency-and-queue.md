@@ -51,11 +51,18 @@ That version had 1,319 checks/s beside a throttled agent machine, with 3 late an
 
 It also started no batch behind two that had collected for 1.2 s. That rule was removed, and the machines were not run again: a backlogged agent then drained its queue, looked like a paused one, and was left out of verdicts in two tests of the sequencer. At 800 ms the rule also fought the window in the model, with about 12 more misses.
 
-## Seeds that nothing was tuned on
-
-SEEDS
+## Tuning
 
 The constants were chosen on seed 1, with seeds 2 to 5 for a few runs. The last three (`BANK_QUEUE_FACTOR` and the ends of `SATURATED_INTERVALS_MS`) were picked so that seed 1 misses nothing that it met before. Their neighbours miss one to four such requirements, so that is luck and no margin.
+The longer interval applies only while a group's stock is nearly full: otherwise the simulator's goodput with full worker links fell to 82%.
+
+Of the 27 former exemptions, 14 now meet their requirement. Five of the others are larger than their former bounds:
+
+| Run | Former bound | Now |
+|---|---|---|
+| A dead bank at 75 ms, on a shared host and with short triples | 0.22% and 0.016% of 15 s | About 2% and 0.13% of 30 s |
+| p99 of the 429s at 35 ms, where workers or an agent bind | 1,500 and 1,400 ms | About 1,850 ms |
+| A review's unused capacity, where an agent binds | 32% | 34% |
 
 ## Not solved
 

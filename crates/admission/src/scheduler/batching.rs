@@ -98,12 +98,17 @@ impl<K: Copy + Ord> Scheduler<K> {
         let spare_ms = timeouts_ms.min().unwrap_or(0) as f64 - group.required_ms;
         // A silent bank catches up sooner on a few large batches.
         let suspended_fraction = self.rows.suspended.row_count as f64 / MAX_ROW_COUNT as f64;
+        // Triples that wait for a batch are not replaced.
+        let max_interval_ms = match stock_usage < BACKGROUND_STOCK_FRACTION {
+            true => SATURATED_INTERVALS_MS.end,
+            false => MAX_INTERVAL_MS,
+        };
         let interval_ms = load_ms
             .max(width * MAX_INTERVAL_MS * suspended_fraction.powi(2))
             .max(self.shard_count as f64 * self.base_interval_ms)
             .max(width * load.collection_ms / CONCURRENT_BATCH_COUNT)
             .min(INTERVAL_FRACTION * spare_ms)
-            .clamp(self.base_interval_ms, SATURATED_INTERVALS_MS.end);
+            .clamp(self.base_interval_ms, max_interval_ms);
         last_batch.formed_at.add_ms(interval_ms as u64)
     }
 
