@@ -41,7 +41,9 @@ pub(crate) async fn hand_over_leadership<R: Send + 'static>(
     let min_index = shared.applied_index.load(Ordering::SeqCst);
     let first_choice = select_successor(shared, successor_mask, min_index)?;
     let deadline = Instant::now() + shared.config.election_timeout;
-    while !queue.close_queue(ballot) && Instant::now() < deadline {
+    // With a longer `queueing_delay`, the accepted commands cannot commit before `deadline`.
+    let can_commit = shared.latencies.lock().queueing_delay < shared.config.election_timeout;
+    while !queue.close_queue(ballot) && can_commit && Instant::now() < deadline {
         sleep(Duration::from_millis(1)).await;
     }
     let successor = select_successor(shared, successor_mask, min_index).unwrap_or(first_choice);
@@ -52,4 +54,11 @@ pub(crate) async fn hand_over_leadership<R: Send + 'static>(
     (timeout(shared.get_request_timeout(), has_successor).await)
         .ok()
         .map(drop)
+}
+
+/// Hands leadership over without a lease, and so without waiting for the accepted commands.
+pub(crate) async fn resign_leadership(shared: &Shared, raft: &Raft) -> Option<()> {
+    let min_index = shared.applied_index.load(Ordering::SeqCst);
+    let successor = select_successor(shared, u8::MAX, min_index)?;
+    raft.trigger().transfer_leader(successor).await.ok()
 }

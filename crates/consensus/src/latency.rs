@@ -15,7 +15,7 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// The window of a replica's [`Health`]. It spans two rounds of probes.
 const HEALTH_WINDOW: Duration = Duration::from_millis(1200);
 /// The longest round trip that timeouts follow.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A replica is never slow for exceeding its peers' latency by less than this.
 const MIN_LATENCY_MARGIN: Duration = Duration::from_millis(15);
 /// The weight of a replica's queueing delay in its `latency_limit`. Where all latencies vary, as on

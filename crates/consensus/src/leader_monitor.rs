@@ -10,13 +10,14 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::applier::Raft;
 use crate::exclusion::Exclusion;
-use crate::handover::hand_over_leadership;
+use crate::handover::{hand_over_leadership, resign_leadership};
+use crate::latency::MAX_ROUND_TRIP;
 use crate::link_test::LinkTest;
 use crate::peer::spawn_probe;
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
 use crate::slow_leader::{CHECK_INTERVAL, LATENCY_WINDOW, SlowLeaderDetector};
-use crate::types::LogId;
+use crate::types::{Ballot, LogId};
 use crate::{ReplicaIndex, Role};
 
 /// A peer is present if it accepts entries, and has answered within this time.
@@ -55,11 +56,7 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
             let Some(ballot) =
                 first_ballot.filter(|first| shared.get_serving_ballot() == Ok(*first))
             else {
-                // Lost segments can cause an election before the handover is due.
-                let mut latencies = shared.latencies.lock();
-                if latencies.has_recent_loss() {
-                    latencies.record_demotion(Duration::ZERO);
-                }
+                end_interrupted_term(&shared, &raft, first_ballot, &detector).await;
                 break;
             };
             (shared.latencies.lock()).update_queueing_delay(LATENCY_WINDOW);
@@ -95,6 +92,26 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
             }
         }
         shared.latencies.lock().queueing_delay = Duration::ZERO;
+    }
+}
+
+/// Handles a leader that no longer serves under `ballot`, and has not handed over. A slow leader
+/// without a lease must resign: its queued requests and their `queueing_delay` prevent an election.
+async fn end_interrupted_term(
+    shared: &Shared,
+    raft: &Raft,
+    ballot: Option<Ballot>,
+    detector: &SlowLeaderDetector,
+) {
+    let current_ballot = shared.log.lock().vote.map(|vote| vote.leader_id);
+    let must_resign = current_ballot == ballot && !detector.slow_duration.is_zero();
+    // Lost segments can cause an election before the handover is due.
+    if must_resign || shared.latencies.lock().has_recent_loss() {
+        shared.latencies.lock().record_demotion(Duration::ZERO);
+    }
+    if must_resign {
+        tracing::warn!("this leader is slow and has lost its lease; handing leadership over");
+        resign_leadership(shared, raft).await;
     }
 }
 
@@ -179,8 +196,15 @@ fn check_slowness(
         );
         return Some(u8::MAX);
     }
+    // The transfer request waits in the same queue, so it must be sent before the lease expires.
+    let is_lease_expiring = shared.measure_lease_age() >= Some(MAX_ROUND_TRIP);
     let mut latencies = shared.latencies.lock();
-    let (latency, faster_mask) = detector.check_latency(&latencies).zip(faster_mask)?;
+    let mut verdict = detector.check_latency(&latencies).zip(faster_mask);
+    if is_lease_expiring && detector.is_handover_near() {
+        let latency = latencies.measure_latency(LATENCY_WINDOW);
+        verdict = latency.zip(faster_mask.or(Some(u8::MAX)));
+    }
+    let (latency, faster_mask) = verdict?;
     if faster_mask == 0 {
         tracing::warn!(
             ?latency,

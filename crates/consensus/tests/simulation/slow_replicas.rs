@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bulwark_consensus::{ReplicaIndex, Role};
 use futures::future::join_all;
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use bulwark_simulation_runtime::sleep_ms;
 
@@ -333,6 +333,43 @@ fn a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow() {
         });
         assert_eq!(worst_count, 1, "follower {position}");
     }
+}
+
+/// Caps the leader's link. Traffic to its clients then lengthens its queue by `growth_ms` in each
+/// 10 ms, up to 1100 ms, which exceeds the lease. Returns the time until another replica leads.
+async fn measure_queued_handover_ms(world: Arc<World>, growth_ms: u64) -> u64 {
+    const BYTES_PER_MS: u64 = 1000;
+    let (slow, _) = start_shard(&world, 2).await;
+    change_interface(&world, slow, |link| {
+        link.bytes_per_second = Some(BYTES_PER_MS * 1000);
+    });
+    let enqueue_bytes = |byte_count: u64| {
+        let mut conditions = world.conditions.lock();
+        (conditions.links.as_mut().expect("links")).enqueue_bytes(slow, byte_count as usize)
+    };
+    let start_ms = world.get_time_ms();
+    for step in 1..=800 {
+        if world.find_leader().is_some_and(|index| index != slow) {
+            break;
+        }
+        let queue_ms = (enqueue_bytes(0) - Instant::now()).as_millis() as u64;
+        enqueue_bytes((step * growth_ms).min(1100).saturating_sub(queue_ms) * BYTES_PER_MS);
+        sleep_ms(10).await;
+    }
+    world.get_time_ms() - start_ms
+}
+
+#[test]
+fn a_leader_whose_queue_exceeds_its_lease_is_replaced() {
+    let worst_times_ms = [5, 7, 10, 20].map(|growth_ms| {
+        measure_worst("handover, ms", |world| {
+            measure_queued_handover_ms(world, growth_ms)
+        })
+    });
+    assert!(
+        worst_times_ms.iter().all(|time_ms| *time_ms <= 2500),
+        "{worst_times_ms:?} ms"
+    );
 }
 
 #[test]
