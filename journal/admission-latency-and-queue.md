@@ -64,6 +64,24 @@ Of the 27 former exemptions, 14 now meet their requirement. Five of the others a
 | p99 of the 429s at 35 ms, where workers or an agent bind | 1,500 and 1,400 ms | About 1,850 ms |
 | A review's unused capacity, where an agent binds | 32% | 34% |
 
+## Seeds that nothing was tuned on
+
+Misses in seeds 101 to 105, summed, without exemptions. Ten were planned, and five ran.
+
+| Kind | Former scheduler | As built |
+|---|---|---|
+| Admitted jobs late | 20 | 6, at most 2.6% |
+| Refused below the capacity, or long after a stall | 68, up to 78% | 15 |
+| Cold, beside a slow bank or slow disks | 44, up to 99% | 25, up to 39% |
+| Goodput | 22, up to 82% unused | 11, up to 19% |
+| p99 of the 429s | 91 | 66 |
+| Fair shares and discarded rows | 4 | 9 |
+| Reviews | 35 | 30 |
+| A submitter's own link | 10 | 10 |
+| All | 294 | 172 |
+
+So the requirements on late jobs do not yet hold on every seed.
+
 ## Not solved
 
 | Case | Cause |

@@ -1,5 +1,7 @@
 # HANG28: a sudden loss of capacity expires admitted jobs
 
+Since [the new window](../admission-latency-and-queue.md), seed 1 of the model meets the 1%. Other seeds miss it, with up to 2.6% late.
+
 **Found by** a model's measurements.
 
 **Symptom.** In the queueing model, just over 1% of the admitted jobs of 30 s expire when a loaded shard loses two thirds of its capacity. The latest runs on

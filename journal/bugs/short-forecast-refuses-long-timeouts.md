@@ -11,3 +11,5 @@
 **Test.** `burst_with_a_long_timeout_outlasts_a_short_pause_of_the_workers`. Without the fix it loses 47 to 63%.
 
 **Cost.** A lasting overload with such timeouts gets its first 429 after 4 s.
+
+Its script has not passed on processes yet: the one rerun was on a host that was too slow for the burst.
