@@ -678,6 +678,10 @@ async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) 
     resume_processes(&cluster);
     let decided = desks[0].wait_until_terminal(job_id).await;
     assert_eq!(decided.state, DocumentState::Succeeded);
+    if !steps.contains(&RollbackStep::RestartWorkers) {
+        // No worker need see the entries of a result. This lease shows one of them a later entry.
+        desks[0].run_check("later", &build_request("later")).await;
+    }
 
     cluster.kill_process(agent).unwrap();
     erase_shard(&cluster, 0);
