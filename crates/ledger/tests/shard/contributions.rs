@@ -1,7 +1,7 @@
 //! What a contributor learns about the use of its contributions.
 
 use bulwark_ledger::testing::build_job_id;
-use bulwark_messages::batch_api::Vote;
+use bulwark_messages::batch_api::{CheckSubmission, Vote};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, ContributionSpan,
     ContributionUse::{self, *},
@@ -179,7 +179,7 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_recovery() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_job_is_admitted_again_only_with_votes_for_the_new_recovery_id() {
     let client = Client::create().await;
-    let run_job = async |job| {
+    let run_job = async |job: &CheckSubmission| {
         expect_variant!(client.submit_until_decided(job).await, BankResponse::Job);
         client.list_leases().await[0].lease.header.id.recovery_id
     };
@@ -199,5 +199,9 @@ async fn lost_job_is_admitted_again_only_with_votes_for_the_new_recovery_id() {
             .then_some(())
     })
     .await;
-    assert_ne!(run_job(&job).await, former_id);
+    // The same request would give its job ID a second result.
+    let reason = client.expect_rejection(job.clone()).await;
+    assert!(reason.contains("precede a recovery"), "{reason}");
+    let repeat = client.build_job(0, 60_000).await;
+    assert_ne!(run_job(&repeat).await, former_id);
 }

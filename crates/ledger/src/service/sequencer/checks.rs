@@ -115,9 +115,9 @@ impl Ledger {
         if let Some(claim) = &submission.claim {
             self.check_claim(header.submitter, claim)?;
         }
-        // Its job may have been lost, and a second one would have the same ID.
+        // Its job may have been lost, and a second one before the deadline would have the same ID.
         let arrived_at = header.deadline.subtract_ms((*timeout_ms).into());
-        let may_be_lost = {
+        let may_be_lost = now < header.deadline && {
             let state = &self.shared.core.lock().state;
             !state.forced_recovery_ids.is_empty() && arrived_at < state.complete_since
         };
