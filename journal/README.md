@@ -14,6 +14,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [One signed record of the cluster](cluster-record.md)
 - [One contract and one index for every book](book-contract.md)
 - [Generating triples](mpc-generation.md)
+- [Runs on separate machines after 28eb9ef9](speed-runs.md)
 
 ## Batches and admission
 
@@ -34,6 +35,11 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Overload of a shared host](host-saturation.md)
 - [Portfolio reviews](portfolio-reviews.md)
 - [Leads in admission control](leads-admission.md)
+- [Telling latency from a queue](admission-latency-and-queue.md)
+- [One rule for a slow bank](slow-banks.md)
+- [The cost of a starved agent machine](cost-of-a-starved-agent.md)
+- [One sync before a vote](one-sync.md)
+- [The wait for a bank's second agent](two-agents-latency.md)
 
 ## Workers, MPC and signing
 
@@ -68,6 +74,10 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Spare workers](deploy-spare-workers.md)
 - [Leads in the workers and in sealing](leads-workers.md)
 - [Releasing a verdict only after its commit (not built)](verdict-after-commit.md)
+- [A lease and the replacement of its triples](deferred-replacement.md)
+- [The plan timeout follows measured leases](measured-plan-timeout.md)
+- [Telling one slow link from five full ones](uniformly-full-links.md)
+- [What is left of the workers' CPU time](worker-cpu-limits.md)
 
 ## Books and borrower IDs
 
@@ -144,6 +154,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Leads in replication and the terminal store](leads-replication.md)
 - [Deadlines and expiries need two clocks](expiry-clock.md)
 - [No ballot is used twice](unique-ballots.md)
+- [A full link changes no leader](consensus-full-links.md)
 
 ## Membership, shards and operations
 
@@ -199,6 +210,8 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [The promise check after slow members, exclusion and P11](promise-check-networks-and-books.md)
 - [Review of inputs, receipts, budgets and planned leases](input-review.md)
 - [The fixes of the bugs of 28eb9ef9, and their checks](check-of-28eb9ef9.md)
+- [Tests that were weakened, and are restored](restored-tests.md)
+- [Review of the tests that the speed work changed](review-of-changed-tests.md)
 
 ## Successors of removed tests
 

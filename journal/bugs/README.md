@@ -29,6 +29,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A read showed a change that a sibling lacked](read-shows-uncommitted-hold-change.md)
 - [A refused claim counted at a cut sibling](refused-claim-counts-at-cut-sibling.md)
 - [A hold counted for nobody after its template was removed](removed-template-hides-hold.md)
+- [A smaller renewal could not be funded after a stop](renewed-hold-unfundable-after-stop.md)
 - [A repeat of a finished key made its claim count again](repeat-revives-declined-claim.md)
 - [A restart during a shard's outage forgot a fence](restart-forgets-hold-fence.md)
 - [A restart forgot the last second's declines](restart-forgets-hold-outcome.md)
@@ -45,6 +46,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [TEST1: no test of real processes requires the default timeout](p8-untested-at-default-timeout.md)
 - [TEST4: other seeds break two replication tests](replication-tests-fail-with-other-seeds.md)
 - [A test could pass where a release aborts](tests-hide-panics.md)
+- [A test of a rollback assumed that a worker had seen a lost entry](tests-worker-saw-no-lost-entry.md)
 - [TEST6: CI never ran the rolling upgrade](upgrade-not-in-ci.md)
 - [TEST3: two tests no longer checked a verdict or killed the leader](worker-and-holder-tests-weakened.md)
 
@@ -56,6 +58,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [CLIENT3: delivered callbacks stayed in the outbox](delivered-callbacks-block-retention.md)
 - [STALL3: an agent whose fsync hung kept the callback lease](hung-disk-keeps-callback-lease.md)
 - [CLIENT6: after a `Retry-After` pause, new callbacks wait behind old ones](new-callback-waits-after-retry-after.md)
+- [After an endpoint had hung, new callbacks waited behind those of the stall](new-callbacks-wait-after-stall.md)
 - [CLIENT1: bulk redelivery made statements, exports and the feed answer 503](redeliveries-block-history.md)
 - [RESULT8: a redelivered callback outlived its job](redelivery-outlives-its-job.md)
 - [LOSS1: one redelivery and a restart lost a whole shard](redelivery-then-restart-loses-shard.md)
@@ -150,6 +153,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A restore from backups of b509b2b lost a forwarding rule, and one key had two jobs](released-backup-loses-forwarding-rule.md)
 - [RESULT18: a cursor of 1cbca2c skipped jobs after a restore](released-cursor-skips-after-restore.md)
 - [LEDGER5: a repeated restore started a used epoch again](repeated-restore-restarts-epoch.md)
+- [A request that outlasted a recovery gave its job ID a second result](request-outlasts-recovery.md)
 - [LEDGER4: a restarted survivor of a rollback overwrote the only copy](restarted-survivor-overwritten.md)
 - [RESULT2: a restore gave a group a new public key](restore-changes-group-key.md)
 - [RESULT10: a restore expired and refunded a delivered success](restore-expires-success.md)
@@ -184,6 +188,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Behind a WITH query, a column's name gives a borrower another's debt](column-name-in-with-query.md)
 - [A comment after a query's semicolon was a syntax error](comment-after-semicolon.md)
 - [Connections outlived a move of the database's address](connection-outlives-endpoint.md)
+- [A correct UNION book was refused for rows that its branch omits](correct-union-book-refused.md)
 - [A view with a deep plan was refused](deep-plan-refuses-book.md)
 - [A table that was emptied after the probes approved debtors](delete-after-probes.md)
 - [`DISTINCT` counted two equal loans as one](distinct-merges-equal-loans.md)
@@ -197,6 +202,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [The health check of a correct PostgreSQL source timed out](health-check-exceeds-documented-limit.md)
 - [`$1::text` lost leading zeros after `$1::bigint`](inferred-integer-drops-zeros.md)
 - [A followed book compared `citext` case-sensitively](inlined-view-loses-operator.md)
+- [A joined UNION hid a wrong unit (SOURCE11)](joined-union-hides-unit.md)
 - [An unprobed `UNION` branch below a join was accepted](joined-union-needs-no-probe.md)
 - [Only the first value of `lag_query` counted](lag-query-reads-first-row.md)
 - [A query with `LIMIT 1` or `max()` approved debtors](limit-or-max-drops-loans.md)
@@ -242,6 +248,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A `WITH` query that `UNION` branches share caused an outage](shared-with-query-causes-outage.md)
 - [An agent that had missed a failover used the former primary](sibling-follows-earlier-timeline.md)
 - [A slow source gave valid borrowers a signed failure](slow-source-fails-valid-jobs.md)
+- [A small UNION branch of a large table missed the sample (SOURCE11)](small-branch-misses-sample.md)
 - [A `SUM` in the query hid debt](sum-in-query.md)
 - [A `SUM` over a `UNION ALL` needed a probe that cannot exist](summed-union-needs-impossible-probe.md)
 - [A transactional `TRUNCATE; INSERT` approved debtors](truncate-reload-approves.md)
@@ -471,8 +478,10 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 ## Admission and overload
 
 - [HANG26: a dead, paused or slow bank costs checks below the capacity](absent-bank-expires-jobs.md)
+- [One bank's backlog cost small banks their checks with short timeouts (LOAD9, LOAD10)](backlog-refuses-short-timeouts.md)
 - [One bank's batch with long timeouts makes other banks' checks get 429, or expire](batch-refuses-other-banks-checks.md)
 - [HANG28: a sudden loss of capacity expires admitted jobs](capacity-loss-expires-jobs.md)
+- [A cold shard with slow disks refused nearly every check (LOAD1, LOAD5)](cold-shard-with-slow-disks.md)
 - [`bulwark submit` reported a refusal of a check that was saved and charged](command-reports-refusal-of-saved-check.md)
 - [One delayed response shortened the next deadlines (RESULT20)](delayed-response-shortens-deadlines.md)
 - [Draining a group refused checks until the last agent had the revision](drain-refuses-checks.md)
@@ -490,8 +499,15 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A short pause could discard the whole sequencer](pause-discards-sequencer.md)
 - [A refused check blocked its client while one agent was paused](refusal-waits-for-paused-agent.md)
 - [Checks that ended with 424 kept an idle shard overloaded](refused-checks-keep-shard-overloaded.md)
+- [A repeat inherited the refusal that the first request's deadline had caused](repeat-inherits-timeout.md)
+- [A burst during another bank's outage shut all other banks out (LOAD2)](resumed-burst-bypasses-fair-queue.md)
+- [A review drained its only permitted group (LOAD8)](review-drains-its-only-group.md)
+- [A slow agent caused refusals, and verdicts that lacked a running bank](running-banks-named-missing.md)
 - [Checks failed for 2 s when a busy or just paused agent stopped](saturated-agent-stops.md)
+- [A saturated leader answered 424 and named healthy banks](saturated-leader-blames-banks.md)
+- [A burst with long timeouts was refused after a second (LOAD6)](short-forecast-refuses-long-timeouts.md)
 - [A burst from many banks was admitted at many times the window](simultaneous-burst.md)
+- [One bank's slow disk made an idle shard refuse other banks' checks](slow-disk-refuses-other-banks.md)
 - [A stale refusal could panic the leader](stale-refusal-panics-leader.md)
 - [HANG27: on a starved agent or host, admitted jobs miss their deadlines](starved-host-misses-deadlines.md)
 - [A suspended agent shortened deadlines](suspended-agent-shortens-deadlines.md)
@@ -507,13 +523,17 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A job that had read as 404 was returned again](deleted-job-reappears.md)
 - [A deposed leader returned a deleted job](deposed-leader-returns-deleted-job.md)
 - [Two candidates blocked each other after an exclusion](election-duel-after-exclusion.md)
+- [A request to an excluded replica kept the leader from purging its log](excluded-replica-delays-purge.md)
 - [A leader excluded the follower that its commits needed](exclusion-counts-stalled-followers.md)
 - [A process that learned of a recovery exited before it had stored the record](exit-before-record-is-stored.md)
 - [One follower's fast clock moved ledger time](fast-follower-moves-ledger-time.md)
 - [With two replicas down, a leader's fast clock moved ledger time](fast-leader-moves-ledger-time.md)
 - [LOSS6: a former replica rejoined with other jobs than its peers](former-replica-keeps-lost-jobs.md)
 - [A snapshot with a future `as_of` superseded its correction](future-snapshot-supersedes-correction.md)
+- [A saved check ends incomplete if its group restarts while a bank is down](group-restart-during-bank-outage.md)
+- [After all connections had been dropped, a starved agent machine did not recover](handshake-storm-sustains-itself.md)
 - [A replica with a hung disk was never excluded](hung-disk-is-never-excluded.md)
+- [An idle shard took its idle time for a job's delay](idle-time-counts-as-delay.md)
 - [An interrupted catch-up forgot a key](interrupted-catch-up-forgets-a-key.md)
 - [A live job that a recovery keeps expires if it had its budget's last unit](kept-job-is-charged-as-new-query.md)
 - [Hung disk reads at the leader stopped the shard (HANG9)](leader-with-stalled-reads.md)
@@ -523,6 +543,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [LOSS2: a flipped bit in a manifest hid finished jobs](manifest-bit-flip-loses-jobs.md)
 - [A new leader overfilled its window, and refused a small bank (partly open)](new-leader-overfills-its-window.md)
 - [RESULT9: after retention, one job ID got a second signed result](one-job-id-two-results.md)
+- [No metric counted the 503s of an agent that had started during an outage](outage-503-is-not-counted.md)
 - [Pauses on a saturated host put ledger time ahead](pauses-advance-ledger-time.md)
 - [A power loss dropped the terminal store](power-loss-drops-terminal-store.md)
 - [LOSS7: a rebuilt replica declared itself corrupt](pruned-gap-destroys-survivor.md)
@@ -539,6 +560,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [One bank's stalled or slow storage failed all banks' checks](unmeasured-storage-waits.md)
 - [A leader that nobody could connect to kept leading (HANG8)](unreachable-leader-keeps-leading.md)
 - [LOSS20: an unreadable block was never rebuilt](unreadable-block-is-never-rebuilt.md)
+- [One unreadable block of a segment keeps the bank missing, and ends the audit export](unreadable-segment-block.md)
+- [A charge that waits through a sibling's loss exceeds the budget](waiting-charge-outlasts-a-loss.md)
 - [A leader never checked the workers' entries while every agent reported the rollback](worker-report-is-never-logged.md)
 
 ## Agents and absent banks
