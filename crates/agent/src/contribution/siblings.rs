@@ -139,12 +139,14 @@ async fn update_register(
 ) -> Result<bool, JournalUnavailable> {
     let (journal, mut has_read, mut has_written) = (&agent.contributor.journal, false, false);
     loop {
-        let plan = journal
-            .run_operation(move |journal| Ok(journal.plan_register_write(shard, records_sequence)));
-        let (write, sync) = plan.await?;
+        let plan = journal.run_operation(move |journal| {
+            let write = journal.plan_register_write(shard, records_sequence);
+            Ok((write, journal.has_unsynced_state()))
+        });
+        let ((write, has_unsynced_state), sync) = plan.await?;
         let has_write = write.is_some();
         // The write can rely on the end of a catch-up, which a crash must not undo.
-        if has_write {
+        if has_write && has_unsynced_state {
             sync.await?;
         }
         if !has_write && has_read {

@@ -16,6 +16,7 @@ pub struct SyncingFrame {
     pub budget_records: Vec<BudgetRecord>,
     /// Whether no sibling may learn of it before it is durable.
     pub is_private: bool,
+    has_state_changed: bool,
     /// Whether it follows a truncated segment, whose charges only the memory table still has.
     follows_truncation: bool,
 }
@@ -62,8 +63,9 @@ impl Journal {
             sequence: self.sequence,
             records,
         };
-        let is_private = take(&mut self.has_staged_retry) || self.has_state_changed;
-        let has_changed = take(&mut self.has_state_changed) | take(&mut self.has_cursor_changed);
+        let has_state_changed = take(&mut self.has_state_changed);
+        let is_private = take(&mut self.has_staged_retry) || has_state_changed;
+        let has_changed = has_state_changed | take(&mut self.has_cursor_changed);
         if has_changed || self.storage.log.starts_segment(&frame) {
             frame.records.push(Record::State(self.build_stored_state()));
         }
@@ -75,9 +77,17 @@ impl Journal {
                 _ => Vec::new(),
             },
             is_private,
+            has_state_changed,
             follows_truncation,
         });
         Ok(Some(PendingSync(written_frame)))
+    }
+
+    /// Returns whether a crash could undo a change of the state, such as the end of a catch-up. Only then does a
+    /// register write wait for a sync, during which a sibling's write can make its `expected_version` outdated.
+    pub fn has_unsynced_state(&self) -> bool {
+        self.has_state_changed
+            || (self.syncing_frame.as_ref()).is_some_and(|frame| frame.has_state_changed)
     }
 
     /// Returns whether the frame follows a truncated segment.

@@ -162,7 +162,8 @@ impl Model {
         calls.insert(step);
         let must_await_sync = match payload {
             Payload::Request(_, pending) => pending.must_await_sync || !self.is_pipelined,
-            _ => self.is_pipelined && matches!(payload, Payload::Write(Some(_))),
+            Payload::Write(Some(_)) => self.is_pipelined && journal.has_unsynced_state(),
+            _ => false,
         };
         match must_await_sync {
             true => {

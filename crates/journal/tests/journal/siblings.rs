@@ -810,3 +810,25 @@ fn charge_that_waits_through_the_loss_of_an_exhausted_budget_is_refused() {
         }
     }
 }
+
+#[test]
+fn register_write_awaits_the_end_of_a_catch_up_and_no_charge() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.damage_journal(0);
+    bank.restart_agent(0);
+    bank.exchange_journals(0, 1);
+    let journal = bank.agents[0].get_journal();
+    journal.sync_rows().unwrap();
+    assert_eq!(journal.plan_register_write(ShardId(0), true), None);
+    // The register bounds the loss, which ends the catch-up.
+    journal.record_register(ShardId(0), bank.registers[0].clone());
+    for expected in [true, false] {
+        let row = build_row(build_query(1, 1 + u32::from(expected)));
+        journal.stage_check(&[row]).unwrap().unwrap();
+        assert_eq!(journal.has_unsynced_state(), expected);
+        let sync = journal.start_sync().unwrap().unwrap();
+        assert_eq!(journal.has_unsynced_state(), expected);
+        journal.finish_sync(sync.wait_for_disk()).unwrap();
+        assert!(!journal.has_unsynced_state());
+    }
+}
