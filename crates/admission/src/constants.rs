@@ -56,6 +56,12 @@ pub const MIN_STALL_ROW_COUNT: f64 = 10.0;
 /// Until there is a queue, a group may have the rows whose triples it makes in this time, within this range.
 pub const INITIAL_PRODUCTION_MS: f64 = 115.0;
 pub const INITIAL_ROW_COUNTS: Range<f64> = 2.0..10.0;
+/// The end of that range before the shard's first result: for rows whose timeouts exceed [`MIN_SHARE_MS`], which can
+/// wait for that result, and for a shard's only group, whose rows have no other group if it has failed.
+pub const LONG_TIMEOUT_ROW_COUNT: f64 = 3.0;
+pub const SINGLE_GROUP_ROW_COUNT: f64 = 6.0;
+/// Above this missing fraction of the stock, generation runs continuously, and the target allows a second queue for it.
+pub const CONTINUOUS_GENERATION_FRACTION: f64 = 0.15;
 /// Arrivals below this multiple of the proven rate are no increase of the load.
 pub const STEADY_LOAD_FACTOR: f64 = 1.35;
 /// A backlog has waited for triples only if the groups lack this fraction of their stock.

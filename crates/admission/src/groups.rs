@@ -123,6 +123,7 @@ impl ShardLoad {
             .get_peak_ms(now)
             .min(RATE_MARGIN_FACTOR * target_ms)
             .max(work_ms.min(target_ms));
+        let max_initial_row_count = measurements.get_max_initial_row_count(supplies.len());
         let build_group = |&supply: &GroupSupply| {
             let rate = supply.rate.compute_service_rate(now);
             let compute_work_ms =
@@ -155,7 +156,7 @@ impl ShardLoad {
                     },
                     min_row_count: f64::from(!window.has_queue())
                         * (produced_row_count)
-                            .clamp(INITIAL_ROW_COUNTS.start, INITIAL_ROW_COUNTS.end),
+                            .clamp(INITIAL_ROW_COUNTS.start, max_initial_row_count),
                     max_block_count: rate * target_ms,
                 },
                 free_block_count: supply.stock_block_count,

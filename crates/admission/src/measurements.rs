@@ -31,6 +31,8 @@ pub struct Measurements {
     base_commit_ms: Option<f64>,
     /// When more than a few rows were last in flight.
     pub busy_time: Timestamp,
+    /// Whether a batch has been suspended. Its rows give no result soon, so the window must not wait for one.
+    has_suspended_batch: bool,
     /// The size of the last queued row.
     pub row_block_count: u64,
     /// The shortest timeout of a recent row, and when it is forgotten.
@@ -87,6 +89,7 @@ impl Measurements {
     }
 
     pub fn record_suspension(&mut self, batch: Batch) {
+        self.has_suspended_batch = true;
         self.unanswered_batches.remove(&batch.sequence);
         self.batch_flights.remove(&batch);
     }
@@ -124,6 +127,19 @@ impl Measurements {
         {
             self.stall_end = now;
             self.commit.clear_recent();
+        }
+    }
+
+    /// Returns the most rows that each of `group_count` groups may have in flight without a proven rate.
+    pub fn get_max_initial_row_count(&self, group_count: usize) -> f64 {
+        if self.window.get_rate() > 0.0 {
+            INITIAL_ROW_COUNTS.end
+        } else if (self.shortest_timeout).is_some_and(|(timeout_ms, _)| timeout_ms > MIN_SHARE_MS) {
+            LONG_TIMEOUT_ROW_COUNT
+        } else if group_count == 1 && !self.has_suspended_batch {
+            SINGLE_GROUP_ROW_COUNT
+        } else {
+            INITIAL_ROW_COUNTS.end
         }
     }
 
@@ -222,6 +238,8 @@ impl Measurements {
         let shortfalls =
             (groups.iter()).map(|supply| supply.measure_shortfall(supply.stock_block_count));
         let shortfall = shortfalls.sum::<f64>() / groups.len().max(1) as f64;
+        let compute_ramp =
+            |start: f64| ((shortfall - start) / BACKGROUND_STOCK_FRACTION).clamp(0.0, 1.0);
         let majority_ms = self.majority.get_recent_ms();
         // A full link can delay commits far more than votes, but not without load, nor at one that it has carried.
         let base_commit_ms = match is_steady {
@@ -236,7 +254,8 @@ impl Measurements {
             bank_ms: (RATE_MARGIN_FACTOR * self.slowest_bank.get_recent_ms())
                 .min(BANK_QUEUE_FACTOR * queue_ms),
             disk_ms: (FSYNC_COUNT * disk_ms).min(MARGIN_FACTOR * MAX_TARGET_MS),
-            generation_ms: queue_ms * (shortfall / BACKGROUND_STOCK_FRACTION).min(1.0),
+            generation_ms: queue_ms
+                * (compute_ramp(0.0) + compute_ramp(CONTINUOUS_GENERATION_FRACTION)),
             is_steady,
             shared_queue_ms: (majority_ms - self.compute_max_majority_ms(SHARED_QUEUE_MS))
                 .max(commit_queue_ms)
