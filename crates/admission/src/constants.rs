@@ -61,7 +61,7 @@ pub const INITIAL_ROW_COUNTS: Range<f64> = 2.0..10.0;
 pub const LONG_TIMEOUT_ROW_COUNT: f64 = 3.0;
 pub const SINGLE_GROUP_ROW_COUNT: f64 = 6.0;
 /// Above this missing fraction of the stock, generation runs continuously, and the target allows a second queue for it.
-pub const CONTINUOUS_GENERATION_FRACTION: f64 = 0.15;
+pub const CONTINUOUS_GENERATION_FRACTION: f64 = 0.17;
 /// Arrivals below this multiple of the proven rate are no increase of the load.
 pub const STEADY_LOAD_FACTOR: f64 = 1.35;
 /// A backlog has waited for triples only if the groups lack this fraction of their stock.

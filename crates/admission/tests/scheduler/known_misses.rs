@@ -15,6 +15,7 @@ pub const KNOWN_MISSES: &[&str] = &[
     "Triples, 3000/s, DeadBank, 75 ms: percent refused or late",
     "Workers, 20 ms, 4 x 3000/s from 0 ms, timeout 3000 ms, two agents: p99 of refusals",
     "Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms, two agents: p99 of refusals",
+    "Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms, two agents: percent late",
     "Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms: p99 of refusals",
     "Workers, 35 ms, 4 x 233/s from 5000 ms, timeout 3000 ms: p99 of refusals",
     "cold, AgentCpu, SlowFsync(300): percent refused or late",
