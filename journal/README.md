@@ -40,6 +40,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [The cost of a starved agent machine](cost-of-a-starved-agent.md)
 - [One sync before a vote](one-sync.md)
 - [The wait for a bank's second agent](two-agents-latency.md)
+- [Figures of 28eb9ef9 against 1ae7cd0](figures-of-28eb9ef9.md)
 
 ## Workers, MPC and signing
 

@@ -37,3 +37,8 @@ A model that wrote none of the changes read every changed, removed or newly mark
 | `a_uniform_loss_causes_no_election_with_any_seed` | "Keep the leader under a load…" | Marked as before. Its first seed is 309 instead of 99; the range, which has both, is unchanged. |
 | `each_role_is_refused_on_every_other_roles_channel` | "Give the rounds of leases their own connections" | Stricter: one more caller and channel |
 | `uniformly_full_links_evict_nobody`, `new_callbacks_overtake_those_of_a_stall`, two tests of `test_submissions.py`, and the `wrong_unit_…` tests of `units.rs` that lost their marks | Their fixes | Stricter |
+
+## State
+
+None of these repairs has been made. Three later changes of tests had no second reader:
+[the rollback tests' further check](bugs/tests-worker-saw-no-lost-entry.md), [the lost job's repeat](bugs/request-outlasts-recovery.md), and the new entry of `known_misses.rs`.

@@ -77,6 +77,22 @@ The same layout, with AVX-512, and with up to 54% of two further agent machines'
 Both kept the promise. The new one allows a deeper queue at a saturated bank, which buys nothing.
 With a first-in, first-out limit on handshakes, the shard with two agents for each bank admitted nothing for 9 s after its connections were dropped, and had recovered after 14 s. The series took 17 core-hours.
 
-## Fifth series: 400 workers, and one shard beside them
+## Fifth series: 400 workers
 
 **Question.** How do the final build and 28eb9ef9 compare at full size, in capacity and at the peak, in three alternating runs each? The separate shard answers the same for a throttled machine and for two agents.
+
+5030923f ran first in each pair. [Where the time goes](where-the-time-goes.md) has the phases.
+
+| Pair | 12,000/s offered: goodput, and in the last 10 s | 2,000/s at 20 ms: p50 / p99, and p99 from second 5 on |
+|---|---|---|
+| 1, 5030923f | 6,883 and 7,150/s; 112 expired in the first 2 s | 343 / 742, 538 ms |
+| 1, 28eb9ef9 | 3,697 and 4,525/s | 405 / 1,185, 680 ms |
+| 2, 5030923f | 7,724 and 7,776/s | 314 / 545, 482 ms |
+| 2, 28eb9ef9 | 6,721 and 7,494/s | 408 / 1,151, 729 ms |
+| 3, 5030923f | 8,337 and 8,070/s | 349 / 677, 605 ms |
+| 3, 28eb9ef9 | 2,588 and 3,430/s | 374 / 1,544, 713 ms |
+
+Under overload, repeated plans fell from 722 to 865 in 15 s to 73 to 100. With the stock spent, 82 to 93% of the leases still start late.
+
+**The twelve runs of single shards gave no result.** They were to share these machines under other host names, and their replicas never reached each other. So the throttled machine and two agents for each bank have only the single runs above,
+and the final limit on handshakes has none. Holds, an MTU of 1,500, and four times the capacity were not run either. The series took 225 core-hours.

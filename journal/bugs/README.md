@@ -507,6 +507,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A saturated leader answered 424 and named healthy banks](saturated-leader-blames-banks.md)
 - [A burst with long timeouts was refused after a second (LOAD6)](short-forecast-refuses-long-timeouts.md)
 - [A burst from many banks was admitted at many times the window](simultaneous-burst.md)
+- [A slow disk at both agents of a bank made an idle shard refuse checks](slow-bank-disk-causes-refusals.md)
 - [One bank's slow disk made an idle shard refuse other banks' checks](slow-disk-refuses-other-banks.md)
 - [A stale refusal could panic the leader](stale-refusal-panics-leader.md)
 - [HANG27: on a starved agent or host, admitted jobs miss their deadlines](starved-host-misses-deadlines.md)
@@ -551,6 +552,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [An agent stopped answering for one shard](seen-entry-lock-stops-agent.md)
 - [While a rollback was reported, a sibling gave a lost job's key a second job](sibling-repeats-lost-job-despite-report.md)
 - [The correction of a leader's clock moved ledger time](slewed-leader-moves-ledger-time.md)
+- [A leader with a slow outbound link handed over late](slow-leader-hands-over-late.md)
 - [A leader that had missed a revision deleted jobs](stale-leader-deletes-retained-jobs.md)
 - [LOSS16: clients never found the leader of a recovered shard](stale-leader-hint.md)
 - [STALL2: a stalled reader of the leader's log stopped the shard](stalled-log-reader-stops-shard.md)
