@@ -30,7 +30,7 @@ The limit of capacity is the rate at which the median worker would have no idle 
 | p50 at the peak | 0.7 times | **0.85: missed** | The last vote comes from a machine that has lost half of its time, 47 ms after 90% of the banks. A lease of 17 rows takes 48 ms over its nine hops. The queue spaces batches, since smaller ones saturate the agents. |
 | p99 at the peak | 0.7 times | 0.57 from a cold start, and **0.75** from second 5 on | The same |
 | Capacity on 400 workers | 1.5 times, and half of the limit | 1.72 times, and 70%. **The best runs differ by only 1.08.** | The hypervisors moved 28eb9ef9 between 3,430 and 7,494/s, and the new build between 7,150 and 8,070. So the gain is steadiness beside starved machines, if it is not luck. Where none starves, generation bounds both: the tunnel takes a third of each core, and a group runs at its slowest member's rate. |
-| Capacity with a throttled agent machine | 1.5 times | **1.1 and 1.25 in single runs of earlier builds: missed** | [That machine has no CPU time left](cost-of-a-starved-agent.md), and submissions and refusals take half of it. |
+| Capacity with a throttled agent machine | 1.5 times | **1.1 and 1.25 in single runs of earlier builds: missed** | [That machine has no CPU time left](cost-of-a-starved-agent.md), and submissions and refusals take about 40% of it. |
 | p50 with two agents for each bank | 1.3 times | 1.04 and 1.33 in single runs of earlier builds; not repeated | [Each agent still waits for its sibling](two-agents-latency.md). |
 | Capacity on 32 cores | 1.2 times | **1.01: missed** | The cores are full, and [the workers' profile is flat](worker-cpu-limits.md). |
 
