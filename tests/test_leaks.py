@@ -297,7 +297,14 @@ def test_damaged_manifest_leaks_no_token(recorder: Recorder, tmp_path: Path) -> 
     bank = recorder.cluster.manifest["banks"][0]
     secrets = [bank["api_token"].encode(), bank["webhook_secret"].removeprefix("whsec_").encode()]
     content = (recorder.cluster.directory / "cluster.json").read_bytes()
-    for variant in damage_content(content, secrets):
+    # Without its quote, such a token reads as a number.
+    numeric_token = b"272565231" + secrets[0][9:]
+    variants = [
+        *damage_content(content, secrets),
+        content.replace(b'"' + secrets[0], numeric_token),
+    ]
+    secrets.append(numeric_token)
+    for variant in variants:
         (tmp_path / "cluster.json").write_bytes(variant)
         with recorder.run_process(BINARY, "status", "--directory", tmp_path, "0" * 32) as process:
             assert process.wait(TIMEOUT_SECONDS) == 1

@@ -332,6 +332,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Keys, secrets and certificates
 
+- [A damaged `cluster.json` put the leading digits of a token into an error](damaged-manifest-quotes-token-digits.md)
 - [DEPLOY7 and KO7: a revoked token kept working at a ready agent](failed-reload-keeps-revoked-token.md)
 - [LEAK27: a bank's first root secret stays useful to its thief](first-root-secret-stays-useful.md)
 - [Nothing checked the former lines of a root secret](former-root-secret-line-unchecked.md)

@@ -43,6 +43,13 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
     serde_json::from_str(&read_text(path)?).with_path(path)
 }
 
+/// Reads a JSON file that holds secrets. An error quotes no value.
+pub(crate) fn read_secret_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
+    serde_json::from_str(&read_text(path)?)
+        .map_err(|error| bulwark_node::remove_value(&error.to_string()))
+        .with_path(path)
+}
+
 /// Reads a topology file, and the key history beside it.
 pub(crate) fn read_topology(path: &Path) -> Result<Topology, DeployError> {
     Ok(read_json::<Topology>(path)?.with_key_history(KeyHistory::load(path).with_path(path)?))

@@ -68,7 +68,7 @@ pub struct ProcessManifest {
 impl ClusterManifest {
     /// Reads the manifest file at `path`.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
-        let mut manifest: Self = files::read_json(path)?;
+        let mut manifest: Self = files::read_secret_json(path)?;
         for bank in manifest
             .banks
             .iter_mut()

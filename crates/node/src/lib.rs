@@ -36,4 +36,4 @@ pub use process::run_node;
 pub use readiness::{FaultReport, Readiness};
 pub use records::load_records;
 pub use reload::{load_topology, reload_on_change};
-pub use toml_file::{convert_toml, list_toml_strings, parse_toml};
+pub use toml_file::{convert_toml, list_toml_strings, parse_toml, remove_value};

@@ -46,7 +46,7 @@ pub fn convert_toml<T: DeserializeOwned>(value: impl Into<toml::Value>) -> Resul
 }
 
 /// Removes the input from serde's `KIND INPUT, expected X`. An unknown field stays if it has the form of a key.
-fn remove_value(message: &str) -> String {
+pub fn remove_value(message: &str) -> String {
     let message = message.trim_end().replace('\n', " ");
     let kinds = [
         "invalid type",
