@@ -104,4 +104,3 @@ That threshold was picked so that the tests pass, and has no margin. At 15% and 
 The interval between batches was not shortened, although it is most of the 19 ms that a check waits in the queue of four shards. At 125 batches/s of four rows, the agent machines were 60 to 80% busy at only 500 checks/s. It is now at least a third of a collection's time, where it was a quarter.
 
 These repairs have no margin, so the simulator's overload tests can flip with any change of timing. The smaller first windows are two special cases that existing tests called for, and no invariant.
-The entries of `known_misses.rs` have no bounds on their size any more, which [the review](review-of-changed-tests.md) counts as weaker.

@@ -40,5 +40,13 @@ A model that wrote none of the changes read every changed, removed or newly mark
 
 ## State
 
-None of these repairs has been made. Three later changes of tests had no second reader:
+| Repair | State |
+|---|---|
+| `KNOWN_MISSES` | Each entry has a bound again, and one that no longer misses fails its test |
+| `overload_of_a_fast_shard_is_refused` | Unmarked. The runs with two agents have their own test. |
+| The saturated host | Requires 90% again in every run |
+| `bank_that_dies_under_load_causes_no_refusal` | At most 15 direct calls from 0.5 to 2 s. Release 28eb9ef9 allowed 16 on both paths until 2.5 s. |
+| `rows_that_finish_together_…` | Uses `3 * PROOF_MS`, which is 30 s. A proven rate now lasts longer by design. |
+
+The other repairs have not been made. Three later changes of tests had no second reader:
 [the rollback tests' further check](bugs/tests-worker-saw-no-lost-entry.md), [the lost job's repeat](bugs/request-outlasts-recovery.md), and the new entry of `known_misses.rs`.

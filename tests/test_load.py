@@ -45,7 +45,7 @@ def test_admitted_jobs_meet_the_default_timeout_on_full_worker_links(tmp_path: P
 @pytest.mark.xfail(raises=KnownBugError, strict=False, reason="HANG27")
 def test_admitted_jobs_meet_the_default_timeout_on_a_saturated_host(tmp_path: Path) -> None:
     report = run_bench(tmp_path, 250, [], "taskset", "-c", str(max(os.sched_getaffinity(0))))
-    check_admitted_jobs(report, 50, min_fraction=0.5)
+    check_admitted_jobs(report, 50)
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LOAD3")
@@ -69,11 +69,11 @@ def build_link_limits(targets: list[str], mbit_per_second: float) -> list[dict[s
     return [{**fault, "target": target} for target in targets]
 
 
-def check_admitted_jobs(report: dict[str, int], min_count: int, min_fraction: float = 0.9) -> None:
-    """Requires P8 for over `min_count` jobs. No known bug leaves under `min_fraction` on time."""
+def check_admitted_jobs(report: dict[str, int], min_count: int) -> None:
+    """Requires P8 for over `min_count` jobs. No known bug leaves under 90% on time."""
     on_time_count, admitted_count = report["on_time_count"], report["admitted_count"]
     assert 0.99 * admitted_count > min_count
-    assert on_time_count >= min_fraction * admitted_count
+    assert on_time_count >= 0.9 * admitted_count
     if on_time_count < 0.99 * admitted_count:
         raise KnownBugError(f"{on_time_count} of {admitted_count} admitted jobs were on time")
 

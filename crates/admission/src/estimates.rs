@@ -173,7 +173,8 @@ mod tests {
             let compute_rate = |time| rate.compute_service_rate(time);
             assert_eq!(compute_rate(now), 800.0 / duration_ms as f64);
             assert_eq!(rate.compute_duration_ms(now), duration_ms as f64);
-            assert!(compute_rate(now.add_ms(40_000)) < compute_rate(now) / 20.0);
+            let later = now.add_ms(3 * PROOF_MS as u64);
+            assert!(compute_rate(later) < compute_rate(now) / 20.0);
         }
     }
 }

@@ -129,13 +129,17 @@ struct Requirements {
 
 impl Requirements {
     fn require_at_most(&mut self, name: String, value: f64, limit: f64) {
+        let known_miss = KNOWN_MISSES.iter().find(|entry| entry.0 == name);
+        let miss = format!("{name} is {value:.3}, and the limit is {limit}");
         if value > limit {
-            let miss = format!("{name} is {value:.2}, and the limit is {limit}");
             println!("missed: {miss}");
-            match KNOWN_MISSES.contains(&name.as_str()) {
-                true => self.known_misses.push(miss),
-                false => self.misses.push(miss),
-            }
+        }
+        match (value > limit, known_miss) {
+            (true, Some(&(_, bound))) if value <= bound => self.known_misses.push(miss),
+            (true, Some((_, bound))) => (self.misses).push(format!("{miss}; its bound is {bound}")),
+            (true, None) => self.misses.push(miss),
+            (false, Some(_)) => (self.misses).push(format!("{miss}; remove it from KNOWN_MISSES")),
+            (false, None) => {}
         }
     }
 

@@ -18,20 +18,24 @@ fn list_light_banks(jobs: &[Job], total_count: f64) -> Vec<usize> {
         .collect()
 }
 
+/// The multiple of the capacity, the timeout, the start time, and the agents of each bank.
+type Overload = (f64, u64, u64, usize);
+
+const ONE_AGENT_LOADS: &[Overload] = &[
+    (2.0, 3000, 0, 1),
+    (2.0, 3000, 5000, 1),
+    (4.0, 3000, 0, 1),
+    (4.0, 3000, 5000, 1),
+    (4.0, 60_000, 0, 1),
+];
+const TWO_AGENT_LOADS: &[Overload] = &[(4.0, 3000, 0, 2)];
+
 /// Overloads a shard for [`DURATION_MS`], from idle or after 5 s at half of its capacity.
-fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
+fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64, loads: &[Overload]) {
     let mut requirements = Requirements::default();
-    let loads = [
-        (2.0, 3000, 0, 1),
-        (2.0, 3000, 5000, 1),
-        (4.0, 3000, 0, 1),
-        (4.0, 3000, 5000, 1),
-        (4.0, 60_000, 0, 1),
-        (4.0, 3000, 0, 2),
-    ];
     for (bottleneck, (factor, timeout_ms, start_ms, agents_per_bank)) in BOTTLENECKS
         .iter()
-        .flat_map(|&bottleneck| loads.map(|load| (bottleneck, load)))
+        .flat_map(|&bottleneck| loads.iter().map(move |&load| (bottleneck, load)))
     {
         let period_ms = start_ms..start_ms + DURATION_MS;
         let mut jobs = run_scenario(&Scenario {
@@ -109,25 +113,45 @@ fn check_overload(capacity: f64, round_trip_ms: u64, pool_row_count: u64) {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn overload_of_a_fast_shard_is_refused() {
-    check_overload(HIGH_CAPACITY, 20, 190);
+    check_overload(HIGH_CAPACITY, 20, 190, ONE_AGENT_LOADS);
+}
+
+#[test]
+#[should_panic(expected = "only known misses")]
+fn overload_of_a_fast_shard_with_two_agents_is_refused() {
+    check_overload(HIGH_CAPACITY, 20, 190, TWO_AGENT_LOADS);
 }
 
 #[test]
 fn overload_of_a_shard_near_the_peak_is_refused() {
-    check_overload(CAPACITY, 5, 64);
+    check_overload(
+        CAPACITY,
+        5,
+        64,
+        &[ONE_AGENT_LOADS, TWO_AGENT_LOADS].concat(),
+    );
 }
 
 #[test]
 fn overload_of_a_slow_shard_is_refused() {
-    check_overload(CAPACITY / 5.0, 5, 64);
+    check_overload(
+        CAPACITY / 5.0,
+        5,
+        64,
+        &[ONE_AGENT_LOADS, TWO_AGENT_LOADS].concat(),
+    );
 }
 
 #[test]
 #[should_panic(expected = "only known misses")]
 fn overload_of_a_slow_shard_on_a_slow_network_is_refused() {
-    check_overload(CAPACITY / 3.0, 35, 64);
+    check_overload(
+        CAPACITY / 3.0,
+        35,
+        64,
+        &[ONE_AGENT_LOADS, TWO_AGENT_LOADS].concat(),
+    );
 }
 
 #[test]

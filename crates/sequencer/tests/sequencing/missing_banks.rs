@@ -234,6 +234,16 @@ fn bank_that_dies_under_load_causes_no_refusal() {
         (1..=2 * 4).contains(&relayed_count),
         "relayed_count is {relayed_count}"
     );
+    // Until the bank is down it gets one direct call for each batch, and 64 waiting rows space those by 100 ms.
+    let direct_count = world.count_calls(|exchange| {
+        exchange.agent.bank == LENDER
+            && exchange.route == bulwark_sequencer::Route::Direct
+            && (500..2000).contains(&exchange.time_ms)
+    });
+    assert!(
+        (1..=1500 / 100).contains(&direct_count),
+        "direct_count is {direct_count}"
+    );
     let call_count = world.count_calls(|exchange| {
         exchange.agent.bank == LENDER && (2000..4000).contains(&exchange.time_ms)
     });
