@@ -17,7 +17,7 @@ const MAX_NAMED_COUNT: usize = 8;
 fn list_awaited_processes(agent: &Agent) -> Vec<NodeId> {
     let (topology, record) = (agent.get_topology(), agent.get_record());
     let used_shards = agent.shards.list_used_ids();
-    let is_disconnected = |node, channel| !agent.network.has_outbound_connection(node, channel);
+    let is_disconnected = |node, channel| !agent.network.has_confirmed_keys(node, channel);
     let is_awaited = |&node: &NodeId| match node {
         NodeId::Agent(id) => {
             *record.get_role(id.bank) != MemberRole::Inactive

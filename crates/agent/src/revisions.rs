@@ -1,6 +1,7 @@
 //! Whether this agent's revision of the topology lets it run checks in a shard.
 //!
-//! Banks exchange no messages. A connection between two agents shows that each has the other's keys.
+//! Banks exchange no messages. A handshake between two agents shows that each has the other's keys.
+//! A bank counts as connected until an attempt to connect to it fails.
 
 use std::{
     collections::BTreeMap,
@@ -86,7 +87,7 @@ struct ConnectionSample {
 fn sample_connections(agent: &Agent) -> ConnectionSample {
     let topology = agent.get_topology();
     let is_connected =
-        |peer| (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent);
+        |peer| (agent.network).has_confirmed_keys(NodeId::Agent(peer), Channel::Agent);
     let get_configuration = |shard: &Shard| Some(shard.get_newest_view()?.configuration.clone());
     let is_required = |shard: &Shard, bank| {
         shard.is_ready()

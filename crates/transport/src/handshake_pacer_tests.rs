@@ -22,6 +22,8 @@ use crate::{
     Channel,
     dialer::{ATTEMPT_INTERVAL, Dialer},
     handshake_pacer::{HandshakePacer, MAX_CONNECT_COUNT},
+    outbound::KEY_CONFIRMATION_INTERVAL,
+    session::pool::IDLE_RECONNECT_INTERVAL,
     testing::TestNetwork,
     tls::ConnectionId,
 };
@@ -96,6 +98,53 @@ async fn replica_overtakes_the_handshakes_of_banks() {
         index.unwrap() < clients.len() / 4,
         "the replica has index {index:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_connections_to_other_banks_reopen_gradually_and_refute_no_keys() {
+    let cluster = create_cluster();
+    let peers = Vec::from_iter((1..BANK_COUNT).map(get_agent));
+    let (dialer, topology) = (Dialer::default(), cluster.topology.borrow().clone());
+    let (network, _inbox) = cluster.start_node(get_agent(0));
+    let pacer = HandshakePacer::default();
+    let accept = async |peer: &NodeId| {
+        let (socket, _) = cluster.get_listener(*peer).accept().await.unwrap();
+        let (identity, receiver) = (&cluster.identities[peer], cluster.topology.subscribe());
+        let accepted = identity.accept(&receiver, &pacer, socket).await.unwrap();
+        // An inbound connection must not hasten the next attempt.
+        let id = ConnectionId::create_primary();
+        let connect = identity.connect(&dialer, &topology, get_agent(0), Channel::Agent, id);
+        (accepted, connect.await.unwrap())
+    };
+    let mut handshakes = std::pin::pin!(join_all(peers.iter().map(accept)));
+    let streams = loop {
+        tokio::select! {
+            streams = &mut handshakes => break streams,
+            () = run_other_tasks() => {}
+        }
+    };
+    advance(IDLE_RECONNECT_INTERVAL).await;
+    drop(streams);
+    run_other_tasks().await;
+    for &peer in &peers {
+        assert!(!network.has_outbound_connection(peer, Channel::Agent));
+        assert!(network.has_confirmed_keys(peer, Channel::Agent));
+    }
+
+    let mut listeners = Vec::from_iter(peers.iter().map(|&peer| cluster.get_listener(peer)));
+    let mut sockets = Vec::new();
+    for _ in 0..=BANK_COUNT + 1 {
+        advance(KEY_CONFIRMATION_INTERVAL).await;
+        run_other_tasks().await;
+        let earlier_count = sockets.len();
+        listeners.retain(|listener| {
+            let socket = unconstrained(listener.accept()).now_or_never();
+            socket.map(|socket| sockets.push(socket)).is_none()
+        });
+        // The mean is 1, and chance exceeds this limit in fewer than one of 10^12 runs.
+        assert!(sockets.len() - earlier_count < MAX_CONNECT_COUNT);
+    }
+    assert_eq!(listeners.len(), 0);
 }
 
 #[tokio::test]

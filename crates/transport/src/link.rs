@@ -65,8 +65,8 @@ pub(crate) struct Link {
     has_frames: Notify,
     /// See [`Channel::is_written_inline`].
     pub(crate) inline_sender: Option<InlineTask>,
-    /// Whether a connection attempt has ended, with either result.
-    has_attempt_ended: watch::Sender<bool>,
+    /// Whether the last connection attempt succeeded, or `None` until the first has ended.
+    last_attempt_result: watch::Sender<Option<bool>>,
     /// Whether the connection is stalled, or the last attempt to open one has failed.
     is_failing: watch::Sender<bool>,
 }
@@ -80,7 +80,7 @@ impl Link {
             state: Mutex::default(),
             has_frames: Notify::new(),
             inline_sender: channel.is_written_inline().then(InlineTask::default),
-            has_attempt_ended: watch::Sender::new(false),
+            last_attempt_result: watch::Sender::new(None),
             is_failing: watch::Sender::new(false),
         })
     }
@@ -206,13 +206,18 @@ impl Link {
         self.state.lock().open_time.is_some()
     }
 
-    pub(crate) fn record_attempt(&self) {
-        self.has_attempt_ended.send_replace(true);
+    pub(crate) fn record_attempt(&self, is_successful: bool) {
+        self.last_attempt_result.send_replace(Some(is_successful));
+        self.set_failing(!is_successful);
+    }
+
+    pub(crate) fn has_last_attempt_succeeded(&self) -> bool {
+        *self.last_attempt_result.borrow() == Some(true)
     }
 
     pub(crate) async fn wait_for_first_attempt(&self) {
-        let mut receiver = self.has_attempt_ended.subscribe();
-        drop(receiver.wait_for(|&has_ended| has_ended).await);
+        let mut receiver = self.last_attempt_result.subscribe();
+        drop(receiver.wait_for(Option::is_some).await);
     }
 
     pub(crate) fn is_failing(&self) -> bool {

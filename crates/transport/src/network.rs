@@ -189,6 +189,13 @@ impl Network {
         (self.0.links.read().get(&(peer, channel))).is_some_and(|(link, _)| link.has_session())
     }
 
+    /// Returns whether this process's last attempt to connect to `peer` on `channel` succeeded, which shows that
+    /// each had the other's keys. The connection may have ended since.
+    pub fn has_confirmed_keys(&self, peer: NodeId, channel: Channel) -> bool {
+        (self.0.links.read().get(&(peer, channel)))
+            .is_some_and(|(link, _)| link.has_last_attempt_succeeded())
+    }
+
     /// Returns whether `peer` has opened a connection to this process on `channel` that is still open.
     pub fn has_inbound_connection(&self, peer: NodeId, channel: Channel) -> bool {
         (self.0.server.get_client_link(peer, channel)).is_some_and(|link| link.has_session())

@@ -3,18 +3,20 @@
 use std::{io, sync::Arc, time::Duration};
 
 use bulwark_types::ids::NodeId;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Channel,
     inbound::Server,
     link::Link,
     session::{Session, pool::IDLE_RECONNECT_INTERVAL},
-    tls::ConnectionId,
+    tls::{ConnectionId, Peer},
 };
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_millis(80);
+/// The mean time between an agent's handshakes that only confirm keys, after it has lost all connections.
+pub(crate) const KEY_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(125);
 
 /// Serves `link` until the future is dropped.
 pub(crate) async fn run_link(
@@ -51,8 +53,7 @@ pub(crate) async fn run_link(
             _ => connect.await,
         };
         idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;
-        link.record_attempt();
-        link.set_failing(result.is_err());
+        link.record_attempt(result.is_ok());
         match result {
             Ok((stream, peer)) => {
                 link.drop_stale_messages();
@@ -62,6 +63,7 @@ pub(crate) async fn run_link(
                 link.fail_sent_calls();
                 reconnect_interval = MIN_RECONNECT_INTERVAL;
                 logged_failure = None;
+                defer_key_confirmation(server, peer, link).await;
             }
             Err(error) => {
                 // A peer that was down can come back without a common wire version.
@@ -74,5 +76,21 @@ pub(crate) async fn run_link(
             }
         }
         sleep_until(started_at + reconnect_interval).await;
+    }
+}
+
+/// Delays the next handshake with another bank's agent. That link carries no frames, and only shows that both have
+/// each other's keys, which the end of a connection does not refute. Returns early if the topology refutes it.
+async fn defer_key_confirmation(server: &Server, peer: Peer, link: &Link) {
+    match (server.identity.get_node(), peer.node) {
+        (NodeId::Agent(own_id), NodeId::Agent(peer_id)) if own_id.bank != peer_id.bank => {}
+        _ => return,
+    }
+    let mut topology = server.topology.clone();
+    let max_delay = KEY_CONFIRMATION_INTERVAL * topology.borrow().list_agents().count() as u32;
+    tokio::select! {
+        () = sleep(max_delay.mul_f64(rand::random())) => {}
+        () = link.wait_for_frames() => {}
+        Ok(_) = topology.wait_for(|topology| !peer.is_pinned(topology)) => {}
     }
 }
