@@ -96,3 +96,8 @@ Under overload, repeated plans fell from 722 to 865 in 15 s to 73 to 100. With t
 
 **The twelve runs of single shards gave no result.** They were to share these machines under other host names, and their replicas never reached each other. So the throttled machine and two agents for each bank have only the single runs above,
 and the final limit on handshakes has none. Holds, an MTU of 1,500, and four times the capacity were not run either. The series took 225 core-hours.
+
+## Sixth series: one shard
+
+**Question.** With two agents for each bank and one starved agent machine, what breaks at a cold start, after dropped connections, after a stall, and at two and four times the capacity?
+Does reopening the links between banks gradually end the storm of handshakes? And do holds work on separate machines? One machine cannot starve the agents alone, and its shared cores hid the storm.
