@@ -5,12 +5,12 @@
 //! A silent peer delays no other. See `journal/bugs/handshake-storm-sustains-itself.md`.
 
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Mutex, Notify, Semaphore},
     task::yield_now,
-    time::timeout,
+    time::{Instant, sleep_until, timeout},
 };
 
-use crate::dialer::ATTEMPT_INTERVAL;
+use crate::{dialer::ATTEMPT_INTERVAL, session::pool::IDLE_RECONNECT_INTERVAL};
 
 /// With a round trip of 20 ms, this opens 270 links in a second.
 pub(crate) const MAX_CONNECT_COUNT: usize = 16;
@@ -19,6 +19,7 @@ pub(crate) struct HandshakePacer {
     connect_permits: Semaphore,
     /// A LIFO lock, which is free while it stores a notification.
     accept_lock: Notify,
+    next_confirmation_time: Mutex<Instant>,
 }
 
 impl Default for HandshakePacer {
@@ -28,6 +29,7 @@ impl Default for HandshakePacer {
         Self {
             connect_permits: Semaphore::new(MAX_CONNECT_COUNT),
             accept_lock,
+            next_confirmation_time: Mutex::new(Instant::now()),
         }
     }
 }
@@ -51,6 +53,13 @@ impl HandshakePacer {
             Ok(output) => output,
             Err(_) => connect.await,
         }
+    }
+
+    /// Returns to one caller in each [`IDLE_RECONNECT_INTERVAL`], so one lost link reopens at once, and many gradually.
+    pub(crate) async fn pace_key_confirmation(&self) {
+        let mut next_time = self.next_confirmation_time.lock().await;
+        sleep_until(*next_time).await;
+        *next_time = Instant::now() + IDLE_RECONNECT_INTERVAL;
     }
 
     /// Returns to one caller in each pass over the task queue. The newest comes first, since in a long queue the

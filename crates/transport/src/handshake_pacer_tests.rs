@@ -1,6 +1,6 @@
 //! An agent that opens or accepts a connection for every bank at once, on a clock that stands still.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bulwark_sealing::testing::TestCluster;
 use bulwark_types::ids::{BankId, NodeId};
@@ -22,7 +22,6 @@ use crate::{
     Channel,
     dialer::{ATTEMPT_INTERVAL, Dialer},
     handshake_pacer::{HandshakePacer, MAX_CONNECT_COUNT},
-    outbound::KEY_CONFIRMATION_INTERVAL,
     session::pool::IDLE_RECONNECT_INTERVAL,
     testing::TestNetwork,
     tls::ConnectionId,
@@ -125,26 +124,25 @@ async fn lost_connections_to_other_banks_reopen_gradually_and_refute_no_keys() {
     };
     advance(IDLE_RECONNECT_INTERVAL).await;
     drop(streams);
-    run_other_tasks().await;
-    for &peer in &peers {
-        assert!(!network.has_outbound_connection(peer, Channel::Agent));
-        assert!(network.has_confirmed_keys(peer, Channel::Agent));
-    }
 
     let mut listeners = Vec::from_iter(peers.iter().map(|&peer| cluster.get_listener(peer)));
     let mut sockets = Vec::new();
-    for _ in 0..=BANK_COUNT + 1 {
-        advance(KEY_CONFIRMATION_INTERVAL).await;
+    for expected_count in 1..=3 {
         run_other_tasks().await;
-        let earlier_count = sockets.len();
+        // The paused clock's timers have a resolution of 1 ms.
+        advance(Duration::from_millis(1)).await;
+        run_other_tasks().await;
         listeners.retain(|listener| {
             let socket = unconstrained(listener.accept()).now_or_never();
             socket.map(|socket| sockets.push(socket)).is_none()
         });
-        // The mean is 1, and chance exceeds this limit in fewer than one of 10^12 runs.
-        assert!(sockets.len() - earlier_count < MAX_CONNECT_COUNT);
+        assert_eq!(sockets.len(), expected_count);
+        for &peer in &peers {
+            assert!(!network.has_outbound_connection(peer, Channel::Agent));
+            assert!(network.has_confirmed_keys(peer, Channel::Agent));
+        }
+        advance(IDLE_RECONNECT_INTERVAL).await;
     }
-    assert_eq!(listeners.len(), 0);
 }
 
 #[tokio::test]

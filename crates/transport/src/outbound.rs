@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use bulwark_types::ids::NodeId;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Channel,
@@ -15,8 +15,6 @@ use crate::{
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_millis(80);
-/// The mean time between an agent's handshakes that only confirm keys, after it has lost all connections.
-pub(crate) const KEY_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(125);
 
 /// Serves `link` until the future is dropped.
 pub(crate) async fn run_link(
@@ -87,9 +85,8 @@ async fn defer_key_confirmation(server: &Server, peer: Peer, link: &Link) {
         _ => return,
     }
     let mut topology = server.topology.clone();
-    let max_delay = KEY_CONFIRMATION_INTERVAL * topology.borrow().list_agents().count() as u32;
     tokio::select! {
-        () = sleep(max_delay.mul_f64(rand::random())) => {}
+        () = server.handshake_pacer.pace_key_confirmation() => {}
         () = link.wait_for_frames() => {}
         Ok(_) = topology.wait_for(|topology| !peer.is_pinned(topology)) => {}
     }
