@@ -9,6 +9,7 @@ mod output;
 use std::{
     cell::Cell,
     collections::BTreeMap,
+    convert::identity,
     path::PathBuf,
     pin::pin,
     process::ExitCode,
@@ -165,20 +166,20 @@ pub async fn run_batch(arguments: BatchArguments) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Returns whether every bank that checks ask has an agent that answers in time.
+/// Returns whether every bank that checks ask has an agent that answers in time, and reports no fault.
 fn has_all_banks(status: &ClusterStatus) -> bool {
     let view = &status.agent_view;
-    let mut delays_ms = BTreeMap::new();
+    let mut has_working_agent = BTreeMap::new();
     for &(node, delay_ms) in &view.agent_delays_ms {
         if let NodeId::Agent(agent) = node
             && !view.unasked_banks.contains(&agent.bank)
         {
-            let min_delay_ms = delays_ms.entry(agent.bank).or_insert(delay_ms);
-            *min_delay_ms = delay_ms.min(*min_delay_ms);
+            let has_fault = (view.agent_reports.values())
+                .any(|reports| reports.get(&node).is_some_and(|report| report.has_fault));
+            *has_working_agent.entry(agent.bank).or_default() |= delay_ms == 0 && !has_fault;
         }
     }
-    status.shards.values().any(Option::is_some)
-        && delays_ms.into_values().all(|delay_ms| delay_ms == 0)
+    status.shards.values().any(Option::is_some) && has_working_agent.into_values().all(identity)
 }
 
 fn create_progress_bar(finished_count: usize, check_count: usize) -> anyhow::Result<ProgressBar> {
