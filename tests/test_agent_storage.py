@@ -67,10 +67,10 @@ def test_unreadable_block_of_a_segment_counts_as_damage(tmp_path: Path) -> None:
 
         assert run_check() == ["succeeded"]
         cluster.kill_processes("bank:bank-01")
-        # The slots start at 4 KiB, and the frames at 260 KiB.
-        assert export_lines(4, 260) == (0, 1)
-        assert export_lines(260, 264)[1] == 1
-        assert export_lines(4, 264) == (1, 0)
+        # The slots start at 4 KiB, and the frames at 2,052 KiB.
+        assert export_lines(4, 2052) == (0, 1)
+        assert export_lines(2052, 2056)[1] == 1
+        assert export_lines(4, 2056) == (1, 0)
         agent["command"] = [*build_wrapper(4, 8), *agent["command"]]
         cluster.start_processes("bank:bank-01")
         wait_until(lambda: run_check() == ["succeeded"])

@@ -74,6 +74,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Query budgets and the audit log
 
+- [Moderate load doubled a slow bank's disk delay](large-journal-frame-needs-second-sync.md)
 - [LEAK12: after the audit files are removed, the rest of the day has no audit lines](audit-lines-lost-after-removal.md)
 - [After a backward clock step, retention deletes the open audit file](audit-retention-deletes-open-file.md)
 - [LEAK26: an audit search misses checks under another punctuation](audit-search-misses-punctuation.md)
@@ -362,6 +363,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Clients and commands
 
+- [`bulwark batch` paid again for incomplete rows while a bank's book was refused](batch-repeats-incomplete-rows.md)
 - [TOOL4: `bulwark batch` aborted if its output pipe was closed](batch-aborts-on-closed-pipe.md)
 - [TOOL1: `bulwark batch` approved a loan on 480 cents for `480,000`](batch-approves-shifted-cells.md)
 - [TOOL2: `bulwark batch` dropped rows after a stray quote, and results after a blank line](batch-drops-rows-and-results.md)

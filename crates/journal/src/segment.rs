@@ -44,8 +44,9 @@ const HEADER_COPY_BYTES: usize = 8 + FRAME_HEADER_BYTES + 1 + 8 + 4;
 const HEADER_BYTES: u64 = 2 * HEADER_COPY_BYTES as u64;
 /// No two of the header, the slots and the frames share a block of this size.
 const BLOCK_BYTES: u64 = 4096;
-/// A slot has one frame, whose payload is an offset and the frame at that offset. It holds about 500 requests.
-const SLOT_BYTES: u64 = 128 << 10;
+/// A slot has one frame, whose payload is an offset and the frame at that offset. It holds about 4,000 requests,
+/// twice the peak load of a second. A disk whose sync takes longer cannot vote within the default timeout.
+const SLOT_BYTES: u64 = 1 << 20;
 const SLOT_OFFSETS: [u64; 2] = [BLOCK_BYTES, BLOCK_BYTES + SLOT_BYTES];
 const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES + 2 * SLOT_BYTES;
 /// The zeros after the last frame are as long as the frames, up to this.

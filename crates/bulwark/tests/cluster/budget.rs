@@ -482,7 +482,7 @@ async fn damaged_journal_restores_no_query() {
             .path();
         let mut bytes = fs::read(&path).unwrap();
         // In the first charge's frame, which no slot has any more.
-        bytes[(260 << 10) + 200] ^= 1;
+        bytes[(2052 << 10) + 200] ^= 1;
         fs::write(path, bytes).unwrap();
         cluster.spawn_process(agent).unwrap();
         let admin_url = cluster.get_process(agent).unwrap().admin_url;

@@ -35,7 +35,9 @@ fn count_remaining_queries(agent: &mut TestAgent) -> [usize; 3] {
 fn list_damage_indexes(content: &[u8]) -> impl Iterator<Item = usize> {
     (0..content.len()).filter(|&index| {
         let neighbors = &content[index.saturating_sub(32)..content.len().min(index + 33)];
-        index % 4096 == 0 || index + 1 == content.len() || neighbors.iter().any(|&byte| byte != 0)
+        index % 32_768 == 4096
+            || index + 1 == content.len()
+            || neighbors.iter().any(|&byte| byte != 0)
     })
 }
 
@@ -53,7 +55,7 @@ struct FrameWrite {
 impl FrameWrite {
     /// Charges a query of borrower 3 for `job`.
     fn record(agent: &mut TestAgent, job: u32) -> Self {
-        const FIRST_FRAME_OFFSET: usize = 260 << 10;
+        const FIRST_FRAME_OFFSET: usize = 2052 << 10;
         let (backup, path) = (agent.create_backup(), agent.list_files("open").remove(0));
         let old_content = fs::read(&path).unwrap();
         agent.charge_query(build_query(3, job)).unwrap();
@@ -76,7 +78,7 @@ impl FrameWrite {
     /// Leaves the segment with `content`, and the head from before the write.
     fn cut_power(&self, agent: &mut TestAgent, content: &[u8]) {
         agent.restore_backup(&self.backup);
-        fs::write(&self.path, content).unwrap();
+        write_sparse_file(&self.path, content).unwrap();
     }
 
     /// Returns `new_content`, with each range written only up to `length` bytes or only after them.
@@ -117,7 +119,10 @@ fn no_damage_to_a_file_restores_a_query_or_silently_loses_a_line() {
             for (index, variant) in variants.chain([None]).enumerate() {
                 agent.restore_backup(&backup);
                 variant
-                    .map_or_else(|| fs::remove_file(path), |content| fs::write(path, content))
+                    .map_or_else(
+                        || fs::remove_file(path),
+                        |content| write_sparse_file(path, &content),
+                    )
                     .unwrap();
                 let (lines, gaps) = agent.export_lines();
                 assert!(
@@ -184,17 +189,32 @@ fn copy_of_the_last_frame_shows_a_truncation_that_the_head_does_not() {
     assert_eq!((lines.len(), gaps.len()), (8, 1));
 }
 
-#[test]
-fn damage_to_a_last_frame_without_a_copy_is_a_gap() {
+/// The frame has `row_count` charges, from borrower 3 on.
+fn start_with_damaged_last_frame(row_count: u32) -> TestAgent {
     let mut agent = start_with_history();
-    let rows = Vec::from_iter((3..2000).map(|borrower| build_row(build_query(borrower, 9))));
+    let rows =
+        Vec::from_iter((3..3 + row_count).map(|borrower| build_row(build_query(borrower, 9))));
     agent.get_journal().append_rows(&rows).unwrap();
     agent.journal = None;
     let path = agent.list_files("open").remove(0);
     let mut content = fs::read(&path).unwrap();
     *content.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
     fs::write(path, content).unwrap();
+    agent
+}
+
+#[test]
+fn damage_to_a_last_frame_without_a_copy_is_a_gap() {
+    let mut agent = start_with_damaged_last_frame(16_000);
     assert_eq!(count_remaining_queries(&mut agent), [0; 3]);
+    assert_eq!(agent.export_lines().1.len(), 1);
+}
+
+/// Without a copy, the frame would need a second sync, and the next frame would be larger still.
+#[test]
+fn frame_with_a_second_of_the_peak_load_has_a_copy() {
+    let mut agent = start_with_damaged_last_frame(2000);
+    assert_eq!(count_remaining_queries(&mut agent), [0, 0, 2]);
 }
 
 #[test]

@@ -240,7 +240,7 @@ impl TestAgent {
         fs::create_dir(&self.directory).unwrap();
         for (path, content) in backup {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, content).unwrap();
+            write_sparse_file(path, content).unwrap();
         }
     }
 
@@ -248,6 +248,17 @@ impl TestAgent {
     pub fn export_lines(&self) -> (Vec<Value>, Vec<String>) {
         export_paths(&[self.directory.path().into()])
     }
+}
+
+/// Like `fs::write`, but leaves holes for the blocks of zeros, which are most of a segment's slots.
+pub fn write_sparse_file(path: &std::path::Path, content: &[u8]) -> std::io::Result<()> {
+    use std::os::unix::fs::FileExt;
+    const ZEROS: [u8; 4096] = [0; 4096];
+    let file = fs::File::create(path)?;
+    file.set_len(content.len() as u64)?;
+    ((0..).step_by(ZEROS.len()).zip(content.chunks(ZEROS.len())))
+        .filter(|(_, block)| **block != ZEROS)
+        .try_for_each(|(offset, block)| file.write_all_at(block, offset))
 }
 
 pub fn export_paths(paths: &[PathBuf]) -> (Vec<Value>, Vec<String>) {
