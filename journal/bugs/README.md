@@ -183,7 +183,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 ## PostgreSQL
 
 - [A reload that attached a partition hid debt](attached-partition-hides-debt.md)
-- [Two UNION branches of one table share a mean (SOURCE11, open)](branches-of-one-table-share-a-mean.md)
+- [Two UNION branches of one table share a mean (SOURCE11)](branches-of-one-table-share-a-mean.md)
 - [A cancel request crashed PgBouncer](cancel-crashes-pooler.md)
 - [Behind PgBouncer, a `citext` column was compared as `text`](citext-behind-pooler.md)
 - [Behind a WITH query, a column's name gives a borrower another's debt](column-name-in-with-query.md)

@@ -21,7 +21,7 @@ The server so evaluates the branch's condition, wherever that is. A loan counts 
 **A model tester's four further shapes.** Rows that a branch omits diluted its mean, so a table's sole branch is now rewritten too. Two views with one name made the text invalid, so the server now reads those itself. Each has a test in `units`, which was not run without its fix.
 The other two are [a small branch of a large table](small-branch-misses-sample.md) and [a joined `UNION`](joined-union-hides-unit.md). The first shape also [refused a correct book](correct-union-book-refused.md).
 
-**Open.** With snapshots alone and no privilege on the tables, the server shows the role the same rows for one branch and for two. Over 32 branches of one table, and those within a materialized view, also share a mean.
+**Replaced.** The samples left shapes open, and [one invariant](postgresql-unit-of-one-branch.md#one-invariant-for-every-shape) has replaced them. Only the rewritten text remains.
 
 **Cost.** A snapshot runs one query for each such branch, and so does a read with changes if one's sample is complete. In one run on one busy core, two branches of 600,000 loans took 2.9 s instead of 1.9 s without any check of units, and 8.1 s instead of 6.8 s with a grouped join.
 A product whose loans are over ten times smaller or larger needs its own means, as in another table: it has the rows of a wrong unit.

@@ -12,7 +12,6 @@ Taking every `UNION` that is joined by `loan_id` was rejected: one of holders wo
 **Tests.** `wrong_unit_in_a_union_that_supplies_no_loan_id_is_refused` was the expected failure, and now has four shapes. `joined_branch_that_gets_a_wrong_unit_after_the_snapshot_is_refused_at_once` covers reads. Both fail without the fix.
 `joined_union_that_supplies_no_whole_balance_needs_no_means` and `correct_joined_union_needs_no_privilege_on_its_tables` cover correct books.
 
-**Open.** The trace ends at an aggregate, a subquery, and an expression with columns of different origins. A summed `UNION` of principal and fees has loans with only fees, whose mean would refuse a correct book.
-`wrong_unit_in_a_joined_union_that_is_summed_is_refused` is the expected failure.
+**Replaced.** The trace ended at an aggregate, a subquery, and an expression with columns of different origins. It now [passes through all of them](postgresql-unit-of-one-branch.md#one-invariant-for-every-shape), and the two tests of correct books have successors there.
 
 **Cost.** That of [any branches of one table](branches-of-one-table-share-a-mean.md), including the means of a product whose loans are over ten times smaller or larger.

@@ -11,3 +11,29 @@ SOURCE11 (KW4), found by an independent model tester.
 **Test.** The three tests of `units`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** A bank whose products differ tenfold must add `expected_mean_cents_by_table`: small loans and a wrong unit are the same rows. With snapshots alone, the role needs `SELECT` on the columns of the IDs.
+
+## One invariant for every shape
+
+Independent model testers broke the samples twice: with [branches of one table](branches-of-one-table-share-a-mean.md), [a joined `UNION`](joined-union-hides-unit.md) and [a small branch](small-branch-misses-sample.md). Each patch left a shape open, because whatever the agent did not recognize was accepted.
+Reading them showed two more: a large branch whose sampled loans are all replaced, and a `UNION` below two views of one name.
+
+**Fix.** Each positive amount of the book counts in exactly one mean, after a snapshot and after each read. Otherwise the book is refused.
+
+- The branches follow from the three amounts, and not from `loan_id`. The trace passes through every expression, aggregate, subquery and materialized view.
+- A snapshot reads each branch whole, and each read takes the changed loans from each branch, by the read's own strategy.
+- An amount counts for the first branch that alone comes closest to it. That covers co-borrowers, outer joins, sums and `least`. What no branch returns has a mean of its own.
+- A missing privilege, over 64 branches, a `UNION` in a function and an outdated copy of the views' text refuse the book.
+
+This deleted the page samples, the second samples, the table's own branch, the operands in the lineage, and the fallback to one mean.
+
+| Option | Why not (none was built) |
+|---|---|
+| Refuse every joined or summed `UNION` | A sum of draws and repayments is an ordinary view |
+| A sample by the hash of `loan_id` | Under an outer join, or among co-borrowers, a small branch's own loans still miss it |
+| Accept what cannot be checked if the totals are independent | A job can store totals of the same wrong rows |
+
+**Tests.** The three expected failures of `units` pass. `union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit` has 13 shapes, each with a right and a wrong unit. It replaces two cases of `joined_union_that_supplies_no_whole_balance_needs_no_means`, which accepted a book with the rows of a wrong unit.
+Two tests that expected a note for a missing privilege now expect the refusal.
+
+**Cost.** COSTTEXT
+A summed `UNION` of principal and fees needs means for the fees once ten loans have more fees than principal. A changed `UNION` view needs the change log's SQL again. A wrong unit in the smaller term of a sum equals a fee, and stays a limit.

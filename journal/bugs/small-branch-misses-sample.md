@@ -20,4 +20,4 @@ A branch whose sample is complete gets its new loans at each read, as in a small
 **Cost.** Each small branch adds one scan of its table to a snapshot, unless an index serves its condition. For 100 of 20 million loans that took 1.1 to 1.4 s of a snapshot of 40 to 54 s, on three busy cores. In three alternating runs, snapshots took 29.5, 36.2 and 31.5 s, against 38.1, 34.8 and 39.7 s for the former agent, so the noise is larger. With snapshots alone, the lookup can take a scan for each branch too.
 The first version's lookup took 6.6 s as one join, and then 1.8 s by single loans, since the plan of an empty operand started parallel workers for each loan. Without those, 100 loans of a million take under 5 ms.
 
-**Open.** Unless reads go by single loans, finding a loan's branch can need a scan. With inlined reads, or in a large table, a new loan of a table with several branches then joins its mean at the next snapshot. `branch_with_inlined_reads_that_gets_a_wrong_unit_is_refused_at_once` is the expected failure.
+**Replaced.** With inlined reads, or in a large table, a new loan joined its mean only at the next snapshot. The agent now [takes no samples](postgresql-unit-of-one-branch.md#one-invariant-for-every-shape).

@@ -253,6 +253,11 @@ impl Book {
         (self.totals.positive_amounts).map(|(sum, count)| sum.checked_div(count.into()))
     }
 
+    /// Returns the sum and the count of the positive amounts of the usable loans.
+    pub(crate) fn get_positive_amounts(&self) -> [(i128, i128); VALUE_COUNT] {
+        (self.totals.positive_amounts).map(|(sum, count)| (sum, count.into()))
+    }
+
     /// Returns the amounts of `loan`, which are 0 unless the book has it as usable.
     pub(crate) fn get_loan_amounts(&self, loan: LoanKey) -> [u64; VALUE_COUNT] {
         (self.find_holdings(loan).first())

@@ -5,7 +5,7 @@
 
 mod amount_operands;
 mod barrier;
-mod branch_samples;
+mod branch_means;
 mod branches;
 mod catalog;
 mod catalog_thread;

@@ -1,14 +1,14 @@
-//! Finds the `UNION` operands that supply a column, also if `loan_id` comes from a table that is joined to them.
+//! Finds the `UNION` operands from which a column's value is computed.
 //!
-//! Invariant: a column has several paths only if each row's value is computed from one row of one of them. So a `UNION`
-//! of holders or of exchange rates, or one that is summed, divides no book.
+//! Invariant: each `UNION` that supplies an input of the value divides the column's paths, through any join, expression,
+//! aggregate or subquery. One that cannot be divided is an error.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    definitions::Definitions,
+    definitions::{Definitions, FUNCTION_FIELDS},
     lineage::{
         RTE_CTE, RTE_GROUP, RTE_JOIN, RTE_RELATION, RTE_SUBQUERY, SETOP_UNION, find_node,
         parse_variable,
@@ -18,53 +18,116 @@ use super::{
     union_operands::Operand,
 };
 
-/// For each branch in the order of the text, the operands through which the value passes.
-type Paths = Vec<Vec<Operand>>;
+/// Each branch's query has the text of all others, so the server's time to parse them is quadratic.
+pub const MAX_PATH_COUNT: usize = 64;
+/// The values of `SubLinkType` for a subquery that returns a value, and not a condition.
+const VALUE_SUBLINK_TYPES: [u32; 2] = [4, 6];
+/// The column number of a `VAR` that is a whole row.
+const WHOLE_ROW: i16 = 0;
 
-/// Returns the paths of the column `number` of a relation. A value from no `UNION` has one empty path.
+/// One combination of operands.
+#[derive(Clone, Default)]
+pub struct Path {
+    pub operands: BTreeSet<Operand>,
+    /// The first table that the value reads.
+    pub table_oid: Option<u32>,
+}
+
+impl Path {
+    /// Returns whether no `UNION` has one operand in each.
+    pub fn is_compatible(&self, other: &Self) -> bool {
+        (self.operands.iter()).all(|operand| !other.operands.contains(&operand.get_opposite()))
+    }
+}
+
+/// Returns the paths of the column `number` of a relation, in the order of its text. A value from no `UNION` has one
+/// path without operands.
 pub fn list_column_paths(
     definitions: &Definitions,
     relation_oid: u32,
     number: i16,
-) -> Result<Paths> {
-    let target_paths = HashMap::new();
+) -> Result<Vec<Path>> {
     Tracer {
         definitions,
-        target_paths,
+        target_paths: HashMap::new(),
+        recursive_queries: HashSet::new(),
     }
     .trace_relation(relation_oid, number)
+}
+
+fn build_undivided_paths() -> Vec<Path> {
+    vec![Path::default()]
+}
+
+/// Returns the paths of a value that is computed from `inputs`.
+fn combine_paths(inputs: impl IntoIterator<Item = Result<Vec<Path>>>) -> Result<Vec<Path>> {
+    (inputs.into_iter()).try_fold(build_undivided_paths(), |paths, input| {
+        let (input, mut combined) = (input?, Vec::<Path>::new());
+        for path in &paths {
+            for other in input.iter().filter(|other| path.is_compatible(other)) {
+                let operands = &path.operands | &other.operands;
+                if combined.iter().all(|path| path.operands != operands) {
+                    combined.push(Path {
+                        operands,
+                        table_oid: path.table_oid.or(other.table_oid),
+                    });
+                }
+            }
+            ensure!(
+                combined.len() <= MAX_PATH_COUNT,
+                "an amount has over {MAX_PATH_COUNT} branches or combinations of branches"
+            );
+        }
+        Ok(combined)
+    })
 }
 
 struct Tracer<'a> {
     definitions: &'a Definitions,
     /// Without it, the time is exponential in the depth of views whose expressions read several columns.
-    target_paths: HashMap<(*const Node, i16), Paths>,
+    target_paths: HashMap<(*const Node, i16), Vec<Path>>,
+    /// The `UNION` of such a query separates its first step from the others, and no kinds of loans.
+    recursive_queries: HashSet<*const Node>,
 }
 
 /// In each method, `scopes` has the enclosing queries, innermost last.
 impl<'a> Tracer<'a> {
-    fn trace_relation(&mut self, oid: u32, number: i16) -> Result<Paths> {
+    fn trace_relation(&mut self, oid: u32, number: i16) -> Result<Vec<Path>> {
         let tree = self.definitions.trees.get(&(false, oid));
         match tree.and_then(|tree| tree.items.first()) {
             Some(query) => self.trace_query(query, number, &[]),
-            None => Ok(vec![Vec::new()]),
+            None => Ok(vec![Path {
+                operands: BTreeSet::new(),
+                table_oid: Some(oid),
+            }]),
         }
     }
 
-    fn trace_query(&mut self, query: &'a Node, number: i16, scopes: &[&'a Node]) -> Result<Paths> {
+    fn trace_query(
+        &mut self,
+        query: &'a Node,
+        number: i16,
+        scopes: &[&'a Node],
+    ) -> Result<Vec<Path>> {
         if let Some(paths) = self.target_paths.get(&(query, number)) {
             return Ok(paths.clone());
         }
+        // For a recursive query's reference to itself.
+        (self.target_paths).insert((query, number), build_undivided_paths());
         let scopes = [scopes, &[query]].concat();
         let operation = query.get_field("setOperations")?;
-        let target = (query.get_list("targetList")?.iter())
-            .find(|target| target.parse_field("resno").ok() == Some(number));
-        let paths = match target {
-            None => vec![Vec::new()],
-            Some(target) if operation.is_unset() => {
-                self.trace_value(target.get_field("expr")?, &scopes)?
-            }
-            Some(_) => self.trace_operation(operation, number, &scopes)?,
+        let paths = if operation.is_unset() {
+            let targets = query.get_list("targetList")?.iter().filter(|target| {
+                number == WHOLE_ROW || target.parse_field("resno").ok() == Some(number)
+            });
+            self.trace_values(targets, &scopes)?
+        } else if self.recursive_queries.contains(&(query as *const _)) {
+            combine_paths(
+                ["larg", "rarg"]
+                    .map(|name| self.trace_operation(operation.get_field(name)?, number, &scopes)),
+            )?
+        } else {
+            combine_paths([self.trace_operation(operation, number, &scopes)])?
         };
         self.target_paths.insert((query, number), paths.clone());
         Ok(paths)
@@ -75,16 +138,17 @@ impl<'a> Tracer<'a> {
         node: &'a Node,
         number: i16,
         scopes: &[&'a Node],
-    ) -> Result<Paths> {
+    ) -> Result<Vec<Path>> {
         if node.kind == "RANGETBLREF" {
             return self.trace_entry(node.parse_field("rtindex")?, number, scopes);
         } else if node.parse_field::<u32>("op")? != SETOP_UNION {
-            return Ok(vec![Vec::new()]);
+            // Each row of `EXCEPT` or `INTERSECT` is one of its left operand.
+            return self.trace_operation(node.get_field("larg")?, number, scopes);
         }
         let mut paths = Vec::new();
         for (side, name) in ["larg", "rarg"].into_iter().enumerate() {
             for mut path in self.trace_operation(node.get_field(name)?, number, scopes)? {
-                path.push(Operand::new(node, side));
+                path.operands.insert(Operand::new(node, side));
                 paths.push(path);
             }
         }
@@ -96,7 +160,7 @@ impl<'a> Tracer<'a> {
         entry_number: usize,
         number: i16,
         scopes: &[&'a Node],
-    ) -> Result<Paths> {
+    ) -> Result<Vec<Path>> {
         let entry = (get_query(scopes)?
             .get_list("rtable")?
             .get(entry_number.wrapping_sub(1)))
@@ -111,40 +175,77 @@ impl<'a> Tracer<'a> {
                     entry.get_field("ctename")?,
                 );
                 let definition = find_node(queries, "ctename", name)?;
-                if !definition.parse_field::<bool>("cterecursive")? {
-                    return self.trace_query(definition.get_field("ctequery")?, number, scopes);
+                let query = definition.get_field("ctequery")?;
+                if definition.parse_field("cterecursive")? {
+                    self.recursive_queries.insert(query);
                 }
-                &[]
+                return self.trace_query(query, number, scopes);
             }
             RTE_JOIN => entry.get_list("joinaliasvars")?,
             RTE_GROUP => entry.get_list("groupexprs")?,
-            _ => &[],
+            // A function or a `VALUES` list.
+            _ => return self.trace_values(entry.list_children(), scopes),
         };
-        match (1..).zip(aliases).find(|(index, _)| *index == number) {
-            Some((_, alias)) => self.trace_value(alias, scopes),
-            None => Ok(vec![Vec::new()]),
-        }
+        let selected = (1..)
+            .zip(aliases)
+            .filter(|(index, _)| number == WHOLE_ROW || *index == number);
+        self.trace_values(selected.map(|(_, alias)| alias), scopes)
     }
 
-    /// An expression has the paths that all its columns have.
-    fn trace_value(&mut self, expression: &'a Node, scopes: &[&'a Node]) -> Result<Paths> {
-        let mut common_paths = None;
-        for node in expression.list_structures() {
-            match node.kind.as_str() {
-                "AGGREF" | "WINDOWFUNC" | "SUBLINK" => return Ok(vec![Vec::new()]),
-                "VAR" => {
-                    let (level_count, entry_number, number) = parse_variable(node)?;
-                    let scopes = remove_scopes(scopes, level_count);
-                    let paths = self.trace_entry(entry_number, number, scopes)?;
-                    if *common_paths.get_or_insert_with(|| paths.clone()) != paths {
-                        return Ok(vec![Vec::new()]);
-                    }
-                }
-                _ => {}
+    fn trace_values(
+        &mut self,
+        nodes: impl IntoIterator<Item = &'a Node>,
+        scopes: &[&'a Node],
+    ) -> Result<Vec<Path>> {
+        combine_paths(nodes.into_iter().map(|node| self.trace_value(node, scopes)))
+    }
+
+    /// A condition selects among values, and is no input of the result.
+    fn trace_value(&mut self, node: &'a Node, scopes: &[&'a Node]) -> Result<Vec<Path>> {
+        match node.kind.as_str() {
+            "VAR" => {
+                let (level_count, entry_number, number) = parse_variable(node)?;
+                return self.trace_entry(entry_number, number, remove_scopes(scopes, level_count));
+            }
+            "SUBLINK" if VALUE_SUBLINK_TYPES.contains(&node.parse_field("subLinkType")?) => {
+                return self.trace_query(node.get_field("subselect")?, 1, scopes);
+            }
+            "SUBLINK" => return Ok(build_undivided_paths()),
+            "CASEWHEN" => return self.trace_value(node.get_field("result")?, scopes),
+            "AGGREF" | "WINDOWFUNC" => return self.trace_value(node.get_field("args")?, scopes),
+            _ => {}
+        }
+        for oid in list_oids(node, &FUNCTION_FIELDS) {
+            if self.has_union((true, oid), &mut HashSet::new()) {
+                let function = self.definitions.functions.get(&oid);
+                bail!(
+                    "an amount comes from the function {}, which reads a UNION",
+                    function.map_or("", |function| &function.name)
+                );
             }
         }
-        Ok(common_paths.unwrap_or_else(|| vec![Vec::new()]))
+        self.trace_values(node.list_children(), scopes)
     }
+
+    /// Returns whether the tree with `key`, or that of an object which it reads, has a `UNION`.
+    fn has_union(&self, key: (bool, u32), visited_keys: &mut HashSet<(bool, u32)>) -> bool {
+        let tree = (self.definitions.trees.get(&key)).filter(|_| visited_keys.insert(key));
+        tree.into_iter()
+            .flat_map(Node::list_structures)
+            .any(|node| {
+                let mut references = (list_oids(node, &FUNCTION_FIELDS).map(|oid| (true, oid)))
+                    .chain(list_oids(node, &["relid"]).map(|oid| (false, oid)));
+                (node.kind == "SETOPERATIONSTMT"
+                    && node.parse_field("op").ok() == Some(SETOP_UNION))
+                    || references.any(|key| self.has_union(key, visited_keys))
+            })
+    }
+}
+
+fn list_oids(node: &Node, field_names: &[&str]) -> impl Iterator<Item = u32> {
+    (node.fields.iter())
+        .filter(|(name, _)| field_names.contains(&name.as_str()))
+        .filter_map(|(_, value)| value.text.parse().ok())
 }
 
 fn get_query<'a>(scopes: &[&'a Node]) -> Result<&'a Node> {

@@ -1,180 +1,163 @@
-//! The `UNION` branches of a relation. A loan is of the branch whose table supplies its `loan_id`, and of the first
-//! such part of the relation that returns it. A `UNION` that supplies the balance divides a branch into parts too.
+//! The `UNION` branches of a relation, and the queries that read them. A branch is the relation with one combination of
+//! the operands that supply an amount, and without the rows of the opposite operands.
 
-use std::collections::BTreeMap;
-
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use bulwark_sealing::VALUE_COUNT;
 
 use super::{
-    amount_operands::list_column_paths,
+    amount_operands::{Path, list_column_paths},
     catalog::{Dependency, ObjectKind, Relation},
+    columns::{HOLDER_OFFSET, LoanColumns},
     connection::Connection,
     definitions::Definitions,
-    lineage::Lineage,
-    relation_texts::{DOLLAR_QUOTE, read_relation_texts},
-    union_operands::{Operand, UnionViews},
+    relation_texts::{
+        DOLLAR_QUOTE, RelationText, format_with_clause, list_readers, read_relation_texts,
+    },
+    union_operands::UnionViews,
 };
+use crate::AMOUNT_COLUMNS;
 
-const BALANCE_COLUMNS: [&str; 2] = ["balance_cents", "balance_dollars"];
-/// Each part's query has the text of all others, so the server's time to parse them is quadratic.
-const MAX_PART_COUNT: usize = 32;
-/// A part with fewer rows in the sample of its table gets a sample of its own, of this many rows.
-pub const MIN_SAMPLE_ROW_COUNT: usize = 1000;
+/// The installed functions find no operator outside `pg_catalog` by its name, such as that of `citext`.
+const EQUALITY_QUERY: &str = "
+    SELECT format('OPERATOR(%s.=)', coalesce(min(oprnamespace::regnamespace::text), 'pg_catalog')) FROM pg_operator
+    WHERE oprname = '=' AND oprleft = $1::regtype AND oprright = oprleft";
 
-/// The rows of a table that supply `loan_id` by one expression.
 pub struct Branch {
-    /// With its schema, as in `expected_mean_cents_by_table`.
+    /// The table that supplies its `loan_id`, with its schema, as in `expected_mean_cents_by_table`.
     pub table_name: String,
-    pub expression: String,
-    pub table_oid: u32,
-    quoted_table_name: String,
-    /// The operands of a `UNION` that share this branch, unless their text is unknown or they are too many.
-    pub parts: Vec<Part>,
-    /// It supplies every `loan_id`, so its mean is the book's.
-    pub is_whole_relation: bool,
-}
-
-/// One of the operands that share a [`Branch`].
-pub struct Part {
-    /// The table's name, `#`, and the operand's position among those of that table, from 1. A sole part has the table's name.
+    /// `table_name`, and if that has several branches, `#` and the position among those, from 1.
     pub name: String,
-    /// Starts each query. The planner would not join a subquery with a `WITH` clause by its indexes.
-    pub with_clause: String,
-    /// The relation without the rows of other operands.
-    pub relation: String,
-}
-
-impl Part {
-    /// Returns a query for the IDs of [`MIN_SAMPLE_ROW_COUNT`] rows. The first in the table's order would be the oldest
-    /// loans, whose mean can be far lower.
-    pub fn format_resample_query(&self) -> String {
-        format!(
-            "{} SELECT source.loan_id::text FROM {} AS source ORDER BY hashtextextended(source.loan_id::text COLLATE \"C\", 0) LIMIT {MIN_SAMPLE_ROW_COUNT}",
-            self.with_clause, self.relation
-        )
-    }
+    /// For each amount, whether this is one of its branches.
+    pub has_amount: [bool; VALUE_COUNT],
+    /// The views that read an omitted operand, with the text that they have in this branch.
+    pub views: Vec<RelationText>,
+    /// The planner would not join a subquery with a `WITH` clause by its indexes, so this starts each query.
+    with_clause: String,
+    relation_name: String,
+    /// `loan_id` and the amounts, as text.
+    cells: String,
+    equality_operator: String,
 }
 
 impl Branch {
-    /// Returns no branch for a relation whose `loan_id` and balance have a single origin. Needs a transaction.
+    /// Returns no branch for a relation whose amounts come from no `UNION`. The inner error says why the branches cannot
+    /// be told apart. Needs a transaction.
     pub async fn list(
         connection: &Connection,
         definitions: &Definitions,
         dependencies: &[Dependency],
         relation: &Relation,
-    ) -> Result<Vec<Self>> {
-        let mut lineage = Lineage::new(definitions);
-        let origin = lineage.add_loan_relation(relation.oid)?;
-        // A virtual column of a table is not listed.
-        let balance = (definitions.columns.iter()).find(|column| {
-            column.relation_oid == relation.oid && BALANCE_COLUMNS.contains(&&*column.name)
-        });
-        let (balance_name, mut balance_paths) = match balance {
-            Some(column) => (
-                &*column.name,
-                list_column_paths(definitions, relation.oid, column.number)?,
-            ),
-            None => Default::default(),
+        columns: &LoanColumns,
+    ) -> Result<Result<Vec<Self>>> {
+        let paths = match list_amount_paths(definitions, relation.oid) {
+            Ok(paths) if !paths.is_empty() => paths,
+            result => return Ok(result.map(|_| Vec::new())),
         };
-        let is_whole_relation = origin.0.len() == 1;
-        if is_whole_relation && balance_paths.len() <= 1 {
-            return Ok(Vec::new());
-        }
-        let objects = (dependencies.iter())
-            .filter(|object| object.kind == ObjectKind::View && !object.is_copied);
+        let objects = (dependencies.iter()).filter(|object| {
+            matches!(object.kind, ObjectKind::View | ObjectKind::MaterializedView)
+        });
         let views = read_relation_texts(connection, &Vec::from_iter(objects)).await?;
         let views = UnionViews::new(definitions, views);
-        let format_branch = |operands: &[Operand]| {
-            (views.format_branch(&relation.name, operands))
-                .filter(|texts| !texts.concat().contains(DOLLAR_QUOTE))
-        };
-        if balance_paths.len() > MAX_PART_COUNT
-            || balance_paths
-                .iter()
-                .any(|path| format_branch(path).is_none())
-        {
-            balance_paths.clear();
-        }
-        // Each path has its number, its operands, and whether it is that of the balance.
-        let mut branches = BTreeMap::<_, (_, Vec<(usize, &[Operand], bool)>)>::new();
-        let mut operand_counts = BTreeMap::new();
-        for term in origin.list_terms() {
-            let Some(table) = dependencies.iter().find(|object| {
-                object.oid == lineage.table_oids[term.scan_index]
-                    && matches!(object.kind, ObjectKind::Table | ObjectKind::LogicalReplica)
-            }) else {
-                continue;
-            };
-            let key = (table.to_string(), term.expression.clone());
-            let (_, paths) = branches.entry(key).or_insert((table, Vec::new()));
-            let mut term_paths =
-                Vec::from_iter(balance_paths.iter().filter(|path| {
-                    (term.union_operands.iter()).all(|operand| path.contains(operand))
-                }));
-            let is_joined = term_paths.len() > 1;
-            if !is_joined {
-                term_paths = vec![&term.union_operands];
-            }
-            for operands in term_paths {
-                // Both sides of `EXCEPT` or `INTERSECT` have one path.
-                if paths.iter().all(|path| path.1 != operands) {
-                    let count = operand_counts.entry(table.oid).or_default();
-                    *count += 1;
-                    paths.push((*count, operands, is_joined));
-                }
-            }
-        }
-        branches.retain(|_, (_, paths)| !is_whole_relation || paths.len() > 1);
-        let min_path_count = 1 + usize::from(origin.0.len() > MAX_PART_COUNT);
-        let is_divided = |path_count| (min_path_count..=MAX_PART_COUNT).contains(&path_count);
-        let branches = (branches.into_iter()).map(|((table_name, expression), (table, paths))| {
-            let build_part = |&(number, operands, is_joined)| {
-                let [with_clause, name] = format_branch(operands)?;
-                Some(Part {
-                    name: match paths.len() {
-                        1 => table_name.clone(),
-                        _ => format!("{table_name}#{number}"),
-                    },
-                    // An outer join keeps the loans of the other operands, without a balance.
-                    relation: match is_joined {
-                        true => format!(
-                            "(SELECT loan_id FROM {name} AS part WHERE {balance_name}::numeric > 0)"
-                        ),
-                        false => name,
-                    },
-                    with_clause,
-                })
-            };
-            let parts = (paths.iter().filter(|_| is_divided(paths.len())))
-                .map(build_part)
-                .collect::<Option<_>>();
-            Self {
-                parts: parts.unwrap_or_default(),
-                is_whole_relation,
+        let rows = (connection.query_rows(EQUALITY_QUERY, &[&columns.loan_id_type])).await?;
+        let equality_operator: String = rows[0].try_get(0)?;
+        // They only name the branches.
+        let id_paths = list_paths(definitions, relation.oid, &["loan_id"]).unwrap_or_default();
+        let table_names = Vec::from_iter(paths.iter().map(|(path, _)| {
+            let id_path = id_paths.iter().find(|other| other.is_compatible(path));
+            let oid = id_path.and_then(|path| path.table_oid).or(path.table_oid);
+            (dependencies.iter())
+                .find(|object| Some(object.oid) == oid && !object.kind.is_function())
+                .map_or(relation.name.clone(), Dependency::to_string)
+        }));
+        let cells = (columns.cells[..HOLDER_OFFSET].iter()).map(|cell| format!("{cell}::text"));
+        let cells = Vec::from_iter(cells).join(", ");
+        let build_branch = |(index, (path, has_amount)): (usize, (Path, _))| {
+            let (all_views, changed_oids) = (views.omit_opposite_operands(&path.operands))
+                .context("the text of a view does not show the operands of its UNION")?;
+            let views = list_readers(all_views, changed_oids);
+            let [with_clause, relation_name] =
+                format_with_clause(&views, &relation.name, |_| String::new());
+            ensure!(
+                !with_clause.contains(DOLLAR_QUOTE),
+                "a name or a literal contains {DOLLAR_QUOTE}"
+            );
+            let table_name = table_names[index].clone();
+            let count_branches =
+                |names: &[String]| names.iter().filter(|name| **name == table_name).count();
+            Ok(Self {
+                name: match count_branches(&table_names) {
+                    1 => table_name.clone(),
+                    _ => format!("{table_name}#{}", count_branches(&table_names[..=index])),
+                },
                 table_name,
-                expression,
-                table_oid: table.oid,
-                quoted_table_name: table.quote_name(),
-            }
-        });
-        Ok(branches.collect())
+                has_amount,
+                views,
+                with_clause,
+                relation_name,
+                cells: cells.clone(),
+                equality_operator: equality_operator.clone(),
+            })
+        };
+        Ok(paths.into_iter().enumerate().map(build_branch).collect())
     }
 
-    /// Returns a query for the IDs in a part of the table. `percentage` is an SQL expression.
-    pub fn format_sample_query(&self, percentage: &str) -> String {
+    /// Returns a query for the `loan_id` and the amounts of every row.
+    pub fn format_query(&self) -> String {
         format!(
-            "SELECT ({})::text FROM {} TABLESAMPLE SYSTEM ({percentage}) REPEATABLE (0)",
-            self.expression, self.quoted_table_name
+            "{} SELECT {} FROM {} AS source",
+            self.with_clause, self.cells, self.relation_name
         )
     }
 
-    /// Returns a query for those IDs of [`Self::format_sample_query`] that `part` has. `id_type` is that of `loan_id`.
-    pub fn format_part_query(&self, part: &Part, percentage: &str, id_type: &str) -> String {
+    /// Returns a query for those cells of the loans in `ids`, a `FROM` item that has `changed.id`, which it reads together.
+    pub fn format_query_for_all_loans(&self, ids: &str) -> String {
         format!(
-            "{} SELECT source.loan_id::text FROM {} AS source WHERE source.loan_id IN (SELECT id::{id_type} FROM ({}) AS sample (id))",
-            part.with_clause,
-            part.relation,
-            self.format_sample_query(percentage)
+            "{} WHERE source.loan_id {} ANY (SELECT changed.id FROM {ids})",
+            self.format_query(),
+            self.equality_operator
         )
     }
+
+    /// Returns the same rows, which it reads one by one. `subquery` replaces the branch's own text.
+    pub fn format_query_for_each_loan(&self, ids: &str, subquery: Option<&str>) -> String {
+        let (with_clause, relation) = match subquery {
+            Some(subquery) => ("", subquery),
+            None => (&*self.with_clause, &*self.relation_name),
+        };
+        format!(
+            "{with_clause} SELECT current_rows.* FROM {ids}, LATERAL (SELECT {} FROM {relation} AS source WHERE source.loan_id {} changed.id OFFSET 0) AS current_rows",
+            self.cells, self.equality_operator
+        )
+    }
+}
+
+/// Returns the paths of the relation's column that has one of `names`.
+fn list_paths(definitions: &Definitions, relation_oid: u32, names: &[&str]) -> Result<Vec<Path>> {
+    // A virtual column of a table is not listed.
+    let column = (definitions.columns.iter())
+        .find(|column| column.relation_oid == relation_oid && names.contains(&&*column.name));
+    column.map_or(Ok(Vec::new()), |column| {
+        list_column_paths(definitions, relation_oid, column.number)
+    })
+}
+
+/// Returns each path through a `UNION` that an amount has, and for each amount whether it does.
+fn list_amount_paths(
+    definitions: &Definitions,
+    relation_oid: u32,
+) -> Result<Vec<(Path, [bool; VALUE_COUNT])>> {
+    let mut paths = Vec::<(Path, [bool; VALUE_COUNT])>::new();
+    for (amount_index, name) in AMOUNT_COLUMNS.into_iter().enumerate() {
+        let names = [name, &name.replace("_cents", "_dollars")];
+        for path in list_paths(definitions, relation_oid, &names)? {
+            let index = (paths.iter()).position(|(other, _)| other.operands == path.operands);
+            let index = index.unwrap_or_else(|| {
+                paths.push((path, Default::default()));
+                paths.len() - 1
+            });
+            paths[index].1[amount_index] = true;
+        }
+    }
+    paths.retain(|(path, _)| !path.operands.is_empty());
+    Ok(paths)
 }

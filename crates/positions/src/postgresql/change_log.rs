@@ -15,22 +15,23 @@ use super::{
         Dependency, FIRST_USER_OID, ObjectKind, check_collation_versions, format_array,
         list_used_columns,
     },
+    columns::HOLDER_OFFSET,
     connection::{Connection, DISABLE_TRANSACTION_TIMEOUT, format_settings},
     determinism::{check_determinism, list_used_virtual_columns},
-    inlined_views::inline_views,
+    inlined_views::{InlinedViews, inline_views},
     keys::{Key, derive_keys},
     layout::Layout,
     loan_query::{
-        ReadStrategy, UNKNOWN_LOAN_IDS, format_null_id_condition, format_queries_for_ids,
+        ReadStrategy, UNKNOWN_LOAN_IDS, format_ids, format_null_id_condition,
         format_query_for_all_loans, format_query_for_each_loan,
     },
-    relation_texts::DOLLAR_QUOTE,
+    relation_texts::{DOLLAR_QUOTE, compute_text_hash},
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
 };
 use crate::config::PostgresqlConfig;
 
 /// Changes with the interface between the agent and the installed SQL.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// A transaction that changes more rows logs the need for a snapshot, and then nothing.
 const MAX_TRANSACTION_CHANGE_COUNT: u32 = 100_000;
 /// A read that finds this many changes asks for a snapshot, which is then faster.
@@ -64,7 +65,7 @@ pub struct ChangeLog<'a> {
     /// The tables that the relation names. A change of one without keys needs a snapshot.
     tables: Vec<(&'a Dependency, BTreeSet<Key>)>,
     reads_date: bool,
-    inlined_views: Option<[String; 2]>,
+    inlined_views: Option<InlinedViews>,
     /// The table's OID and the number of each column that the fingerprint covers.
     columns: BTreeSet<(u32, i16)>,
 }
@@ -121,7 +122,7 @@ impl<'a> ChangeLog<'a> {
             layout,
             schema: &config.change_log_schema,
             inlined_views: (inline_views(connection, layout, &tables).await?)
-                .filter(|views| !views[0].contains(DOLLAR_QUOTE)),
+                .filter(|views| !views.relations.concat().contains(DOLLAR_QUOTE)),
             tables,
             reads_date,
             columns: (used_columns
@@ -174,6 +175,12 @@ impl<'a> ChangeLog<'a> {
         let columns = (self.layout.used_columns.iter())
             .map(|column| format!("{}.{}", column.table_name, column.name));
         let control = &self.layout.control_query;
+        let branches = (self.layout.list_branches().iter()).map(|branch| {
+            [
+                branch.name.clone(),
+                compute_text_hash(&branch.format_query()),
+            ]
+        });
         json!({
             "used_names": BTreeSet::from_iter(objects.map(Dependency::to_string).chain(columns)),
             "text_settings": self.layout.text_settings,
@@ -182,8 +189,7 @@ impl<'a> ChangeLog<'a> {
             "columns": self.layout.columns.cells,
             "loan_id_type": self.layout.columns.loan_id_type,
             "control": (control.subtotal_cells.as_ref()).map(|cells| [&control.relation_name, cells]),
-            "branches": Vec::from_iter(self.layout.branches.iter().map(|branch| branch.format_sample_query("$2"))),
-            "branch_parts": Vec::from_iter(self.layout.branches.iter().flat_map(|branch| &branch.parts).map(|part| &part.name)),
+            "union_branches": Vec::from_iter(branches),
             "tables": Vec::from_iter(tables),
         })
     }
@@ -197,11 +203,7 @@ impl<'a> ChangeLog<'a> {
                 "FROM changes WHERE table_index = {index} AND key_number IN ({number}, -1 - {number})"
             );
             let Some(query) = key.format_loan_query() else {
-                let branch_index = (self.layout.branches.iter()).position(|branch| {
-                    branch.table_oid == table.oid && key.get_loan_id() == Some(&branch.expression)
-                });
-                let branch = branch_index.map_or("NULL".into(), |index| index.to_string());
-                keyed_changes += &format!("\n    UNION ALL\n    SELECT {branch}, key {changes}");
+                keyed_changes += &format!("\n    UNION ALL\n    SELECT NULL, key {changes}");
                 continue;
             };
             let function = format!("{schema}.find_loans_{index}_{number}");
@@ -270,28 +272,45 @@ impl<'a> ChangeLog<'a> {
         format!("CASE WHEN false THEN false{cases} END")
     }
 
-    /// Returns the statements of the functions `sample_part`, `resample_part` and `find_parts`.
-    fn format_part_statements(&self) -> [String; 3] {
-        let id_type = &self.layout.columns.loan_id_type;
-        let [mut samples, mut resamples, mut lookups] = [const { String::new() }; 3];
-        for (branch_index, branch) in self.layout.branches.iter().enumerate() {
-            for (index, part) in branch.parts.iter().enumerate() {
-                samples += &format!(
-                    "\n    IF ($1, $2) = ({branch_index}, {index}) THEN RETURN QUERY {}; END IF;",
-                    branch.format_part_query(part, "$3", id_type)
-                );
-                resamples += &format!(
-                    "\n    IF ($1, $2) = ({branch_index}, {index}) THEN RETURN QUERY {}; END IF;",
-                    part.format_resample_query()
-                );
-                let [each_loan, all_loans] = format_queries_for_ids(self.layout, "$2", part);
-                lookups += &format!(
-                    "\n    IF ($1, $3) = ({branch_index}, 0) THEN RETURN QUERY SELECT {index}, * FROM ({each_loan}) AS ids;\
-                     \n    ELSIF $1 = {branch_index} THEN RETURN QUERY SELECT {index}, * FROM ({all_loans}) AS ids; END IF;"
+    /// Returns the statements of the functions `open_branch` and `read_branches`.
+    fn format_branch_statements(&self) -> [String; 2] {
+        let ids = format_ids(self.layout, "$1");
+        let [mut openings, mut reads] = [const { String::new() }; 2];
+        for (index, branch) in self.layout.list_branches().iter().enumerate() {
+            openings += &format!(
+                "\n    IF $1 = {index} THEN OPEN branch_cursor NO SCROLL FOR {}; END IF;",
+                branch.format_query()
+            );
+            let inlined = (self.inlined_views.as_ref()).map(|views| &*views.branches[index]);
+            let queries = [
+                Some((
+                    ReadStrategy::EachLoan,
+                    branch.format_query_for_each_loan(&ids, None),
+                )),
+                Some((
+                    ReadStrategy::AllLoans,
+                    branch.format_query_for_all_loans(&ids),
+                )),
+                inlined.map(|_| {
+                    (
+                        ReadStrategy::Inlined,
+                        branch.format_query_for_each_loan(&ids, inlined),
+                    )
+                }),
+            ];
+            for (strategy, query) in queries.into_iter().flatten() {
+                reads += &format!(
+                    "\n    IF $2 = {} THEN RETURN QUERY SELECT {index}, * FROM ({query}) AS branch_rows; END IF;",
+                    strategy as u8
                 );
             }
         }
-        [samples, resamples, lookups]
+        [openings, reads]
+    }
+
+    /// Returns the text of the inlined relation and control relation, from which that of the branches follows.
+    fn describe_inlined_views(&self) -> Value {
+        json!(self.inlined_views.as_ref().map(|views| &views.relations))
     }
 
     /// Returns the script that installs the change log, and lets `role` read it.
@@ -302,13 +321,7 @@ impl<'a> ChangeLog<'a> {
             .unzip();
         let cell_declarations =
             (0..layout.columns.cells.len()).map(|index| format!("cell_{index} text"));
-        let branch_samples = layout.branches.iter().enumerate().map(|(index, branch)| {
-            format!(
-                "\n    IF $1 = {index} THEN RETURN QUERY {}; END IF;",
-                branch.format_sample_query("$2")
-            )
-        });
-        let [part_samples, part_resamples, part_lookups] = self.format_part_statements();
+        let [branch_openings, branch_reads] = self.format_branch_statements();
         let column_count = layout.columns.cells.len() + 2;
         let join_columns = |format_column: fn(usize) -> String| {
             Vec::from_iter((1..=column_count).map(format_column)).join(", ")
@@ -317,7 +330,7 @@ impl<'a> ChangeLog<'a> {
             Some(format_query_for_each_loan(
                 layout,
                 loan_ids,
-                Some(self.inlined_views.as_ref()?),
+                Some(&self.inlined_views.as_ref()?.relations),
             ))
         };
         let inlined_read = format_inlined_query("$1").map_or("RETURN".into(), |query| {
@@ -326,7 +339,7 @@ impl<'a> ChangeLog<'a> {
         });
         let mut definition = self.build_definition();
         // Agents need no new installation after a change of these, but then use another query.
-        definition[INLINED_VIEWS_KEY] = json!(self.inlined_views);
+        definition[INLINED_VIEWS_KEY] = self.describe_inlined_views();
         let table_names =
             (self.tables.iter()).map(|(table, _)| escape_literal(&table.quote_name()));
         fill_template(
@@ -364,10 +377,12 @@ impl<'a> ChangeLog<'a> {
                     "array_elements",
                     &join_columns(|number| format!("cells[{number}]")),
                 ),
-                ("branch_samples", &String::from_iter(branch_samples)),
-                ("part_samples", &part_samples),
-                ("part_resamples", &part_resamples),
-                ("part_lookups", &part_lookups),
+                ("branch_openings", &branch_openings),
+                ("branch_reads", &branch_reads),
+                (
+                    "null_holders",
+                    &", NULL".repeat(layout.columns.cells.len() - HOLDER_OFFSET),
+                ),
                 ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ("retention_seconds", &CHANGE_RETENTION.as_secs().to_string()),
                 ("definition", &escape_literal(&definition.to_string())),
@@ -462,7 +477,7 @@ impl<'a> ChangeLog<'a> {
             escape_literal(relation_setting)
         );
         let has_current_views = self.inlined_views.is_some()
-            && installed[INLINED_VIEWS_KEY] == json!(self.inlined_views);
+            && installed[INLINED_VIEWS_KEY] == self.describe_inlined_views();
         let strategy =
             ReadStrategy::select(connection, self.layout, has_current_views.then_some(schema))
                 .await?;

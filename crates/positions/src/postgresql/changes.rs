@@ -12,8 +12,7 @@ use tokio::time::Instant;
 use tokio_postgres::SimpleQueryRow;
 
 use super::{
-    branch_samples::BranchSamples,
-    catalog::format_array,
+    branch_means::BranchMeans,
     columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_summand, parse_units},
     connection::{Connection, format_settings},
     control::{Control, ControlQuery, Expiry, parse_milliseconds},
@@ -54,7 +53,7 @@ pub struct Cursor {
     /// Each read looks up the written `loan_id`s in their tables.
     pub checks_indexes: bool,
     pub unusable_amounts: UnusableAmounts,
-    pub branch_samples: BranchSamples,
+    pub branch_means: BranchMeans,
     /// Set if `as_of` is stored.
     pub expiry: Option<Expiry>,
     pub max_age: Duration,
@@ -66,8 +65,8 @@ pub struct Cursor {
 pub struct Changes {
     snapshot: String,
     rows: Vec<SimpleQueryRow>,
-    /// By the ID of a changed loan, the indexes of its `UNION` branches and of its part of each.
-    branch_loans: HashMap<String, Vec<(usize, usize)>>,
+    /// The rows that the `UNION` branches have of the changed loans, each with the index of its branch.
+    branch_rows: Vec<(usize, SimpleQueryRow)>,
     control: Option<Control>,
     started_at: Instant,
 }
@@ -124,13 +123,13 @@ impl Cursor {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
-             SELECT * FROM {}.read_changes({}, {}, {}, '{}') UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+             SELECT * FROM {}.read_changes({}, {}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
             self.strategy as u8,
             self.checks_indexes,
-            format_array(self.branch_samples.list_divided_branches()),
+            self.branch_means.is_enabled(),
             ", NULL".repeat(self.cell_count),
             (self.control_query.as_ref())
                 .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
@@ -146,19 +145,11 @@ impl Cursor {
             "a table, a view, a trigger, the date or the server has changed"
         );
         let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
-        let (mut subtotal, mut branch_loans) = (None, HashMap::<_, Vec<_>>::new());
+        let (mut subtotal, mut branch_rows) = (None, Vec::new());
         for row in all_rows {
             match row.get(0) {
                 Some("loan") => rows.push(row),
-                Some("branch") => {
-                    let subject = row.get(1).unwrap_or_default();
-                    let [index, part_index, loan_id] = Vec::from_iter(subject.splitn(3, ' '))[..]
-                    else {
-                        bail!("the server returned an invalid branch");
-                    };
-                    (branch_loans.entry(loan_id.into()).or_default())
-                        .push((index.parse()?, part_index.parse()?));
-                }
+                Some("branch") => branch_rows.push((row.get(1).unwrap_or_default().parse()?, row)),
                 Some("damaged") => {
                     tracing::error!(
                         "an index lacks a changed loan; find it with amcheck, and run REINDEX"
@@ -180,7 +171,7 @@ impl Cursor {
         let changes = Changes {
             snapshot: snapshot.context("the server returned no snapshot")?,
             rows,
-            branch_loans,
+            branch_rows,
             control: (self.control_query.as_ref())
                 .map(|query| query.parse_rows(&control_rows))
                 .transpose()?,
@@ -228,9 +219,11 @@ impl Cursor {
                 }
                 loan_rows.push(row);
             }
+            self.branch_means.remove_loan(loan_id, book);
             book.replace_loan(loan_id, &loan_rows)?;
-            let parts = (changes.branch_loans.get(loan_id)).map_or(&[][..], Vec::as_slice);
-            self.branch_samples.update_loan(loan_id, parts, book);
+        }
+        for (index, row) in &changes.branch_rows {
+            self.branch_means.add_row(*index, row, CELL_OFFSET, book);
         }
         ensure!(!book.is_empty(), "the relation has no rows");
         if let Some(control) = &changes.control {
@@ -239,7 +232,7 @@ impl Cursor {
             self.expiry = control.has_stored_as_of().then_some(expiry);
         }
         check_units(book, self.expected_means)?;
-        self.branch_samples.check_units()?;
+        self.branch_means.check_units(book)?;
         self.expiry.iter().try_for_each(Expiry::check_age)?;
         self.snapshot.clone_from(&changes.snapshot);
         Ok(())

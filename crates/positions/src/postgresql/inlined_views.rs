@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 
 use super::{
+    branches::Branch,
     catalog::{Dependency, FIRST_USER_OID},
     connection::Connection,
     keys::{Key, format_row_filter},
@@ -19,14 +20,20 @@ use super::{
 /// The fields of a node that have the OIDs of its operators.
 const OPERATOR_FIELDS: [&str; 3] = ["opno", "opnos", "eqop"];
 
-/// Returns, for the relation and the control relation, a subquery that has the same rows
-/// of the loan `changed.id`. Returns `None` if no table can be restricted, or if the views' text
+/// Subqueries that have the same rows of the loan `changed.id` as their relations.
+pub struct InlinedViews {
+    /// For the relation and the control relation.
+    pub relations: [String; 2],
+    pub branches: Vec<String>,
+}
+
+/// Returns `None` if no table can be restricted, or if the views' text
 /// can differ in meaning from the views. Needs a transaction.
 pub async fn inline_views(
     connection: &Connection,
     layout: &Layout,
     tables: &[(&Dependency, BTreeSet<Key>)],
-) -> Result<Option<[String; 2]>> {
+) -> Result<Option<InlinedViews>> {
     let filters = BTreeMap::from_iter(
         (tables.iter())
             .filter_map(|(table, keys)| Some((table.oid, format_row_filter(keys, "changed.id")?))),
@@ -38,20 +45,12 @@ pub async fn inline_views(
         return Ok(None);
     }
     let mut relations = read_relation_texts(connection, &layout.list_followed_objects()).await?;
-    // A `WITH` query ignores `ONLY`, and one in a view would hide one of the same name.
-    let hidden_names = Vec::from_iter(
-        (layout.definitions.list_nodes())
-            .filter_map(|node| Some(node.get_field("ctename").ok()?.text.replace('\\', ""))),
-    );
-    let is_hidden = |oid: u32| {
-        (layout.list_followed_objects().iter()).any(|object| {
-            object.oid == oid && hidden_names.contains(&object.name.replace('\\', ""))
-        })
-    };
-    if relations.iter().any(|relation| {
-        is_hidden(relation.oid)
-            || (relation.query.as_ref()).is_some_and(|text| text.contains("ONLY "))
-    }) {
+    // A `WITH` query ignores `ONLY`.
+    if (relations
+        .iter()
+        .filter_map(|relation| relation.query.as_ref()))
+    .any(|text| text.contains("ONLY "))
+    {
         return Ok(None);
     }
     relations.retain(|relation| relation.query.is_some() || filters.contains_key(&relation.oid));
@@ -62,7 +61,15 @@ pub async fn inline_views(
         )
     };
     let names = [&layout.relation.name, &layout.control_query.relation_name];
-    Ok(Some(names.map(|name| {
-        format_subquery(&relations, name, format_table_query)
-    })))
+    let format_branch = |branch: &Branch| {
+        let texts = relations.iter().map(|relation| {
+            let view = branch.views.iter().find(|view| view.oid == relation.oid);
+            view.unwrap_or(relation).clone()
+        });
+        format_subquery(&Vec::from_iter(texts), names[0], format_table_query)
+    };
+    Ok(Some(InlinedViews {
+        relations: names.map(|name| format_subquery(&relations, name, format_table_query)),
+        branches: layout.list_branches().iter().map(format_branch).collect(),
+    }))
 }

@@ -26,7 +26,8 @@ pub struct Layout {
     pub used_columns: Vec<UsedColumn>,
     /// Of `dependencies`, and of those of a control relation that has a row for each loan.
     pub definitions: Definitions,
-    pub branches: Vec<Branch>,
+    /// The error says why they cannot be told apart.
+    pub branches: Result<Vec<Branch>>,
     /// A `SET` clause for each setting of the agent's session on which the text of a value depends.
     pub text_settings: Vec<String>,
     pub control_query: ControlQuery,
@@ -88,7 +89,8 @@ impl Layout {
         let definitions = Definitions::read(connection, &Vec::from_iter(objects)).await?;
         Ok(Self {
             used_columns: list_used_columns(connection, &Vec::from_iter(&dependencies)).await?,
-            branches: Branch::list(connection, &definitions, &dependencies, &relation).await?,
+            branches: Branch::list(connection, &definitions, &dependencies, &relation, &columns)
+                .await?,
             definitions,
             text_settings: setting_rows.iter().map(|row| row.get(0)).collect(),
             relation,
@@ -99,6 +101,11 @@ impl Layout {
             control_dependencies,
             has_independent_control,
         })
+    }
+
+    /// Returns the `UNION` branches that can be read.
+    pub fn list_branches(&self) -> &[Branch] {
+        self.branches.as_deref().unwrap_or_default()
     }
 
     /// Returns the OIDs of the relation, and of a control relation that has a row for each loan.

@@ -14,7 +14,6 @@ use super::{
     definitions::Definitions,
     node_tree::Node,
     terms::{Origin, Term, format_literal, get_equality_type, get_key_type},
-    union_operands::Operand,
 };
 
 // The values of `RTEKind`, `JoinType` and `SetOperation`. Version 18 has added `RTE_GROUP`.
@@ -98,7 +97,6 @@ impl<'a> Lineage<'a> {
                 expression: column.name.clone(),
                 column_names: vec![column.name.clone()],
                 key_type: get_key_type(self.definitions, column.type_oid, column.collation_oid),
-                union_operands: Vec::new(),
             };
             columns.insert(column.number, Origin(vec![Some(term)]));
         }
@@ -229,12 +227,8 @@ impl<'a> Lineage<'a> {
         }
         let mut left = self.add_set_operation(operation.get_field("larg")?, scope)?;
         let mut right = self.add_set_operation(operation.get_field("rarg")?, scope)?;
-        let is_union = operation.parse_field::<u32>("op")? == SETOP_UNION;
-        let is_union_all = is_union && operation.parse_field("all")?;
-        for (side, columns) in [&mut left, &mut right].into_iter().enumerate() {
-            (columns.values_mut().filter(|_| is_union))
-                .for_each(|origin| origin.add_operand(Operand::new(operation, side)));
-        }
+        let is_union_all =
+            operation.parse_field::<u32>("op")? == SETOP_UNION && operation.parse_field("all")?;
         // A list of OIDs starts with a marker.
         let types = operation
             .get_list("colTypes")?

@@ -2,10 +2,7 @@
 
 use anyhow::Result;
 
-use super::{
-    branches::Part, connection::Connection, layout::Layout, plans::explain_query,
-    timing::READ_TIMEOUT,
-};
+use super::{connection::Connection, layout::Layout, plans::explain_query, timing::READ_TIMEOUT};
 
 /// For `EXPLAIN`. The planner assumes 10 elements, as for the parameter of a generic plan.
 pub const UNKNOWN_LOAN_IDS: &str = "(SELECT NULL::text[])";
@@ -70,7 +67,8 @@ fn format_cells(layout: &Layout) -> String {
     Vec::from_iter(layout.columns.cells.iter().map(format_cell)).join(", ")
 }
 
-fn format_ids(layout: &Layout, loan_ids: &str) -> String {
+/// Returns a `FROM` item that has each element of the text array `loan_ids` as `changed.id`.
+pub fn format_ids(layout: &Layout, loan_ids: &str) -> String {
     format!(
         "unnest({loan_ids}::{}[]) AS changed (id)",
         layout.columns.loan_id_type
@@ -119,20 +117,6 @@ pub fn format_query_for_all_loans(layout: &Layout, loan_ids: &str) -> String {
         );
     }
     query
-}
-
-/// Returns queries for those of `loan_ids` that `part` has, by [`ReadStrategy::EachLoan`] and [`ReadStrategy::AllLoans`].
-pub fn format_queries_for_ids(layout: &Layout, loan_ids: &str, part: &Part) -> [String; 2] {
-    let (with_clause, relation) = (&part.with_clause, &part.relation);
-    let ids = format_ids(layout, loan_ids);
-    let query =
-        format!("SELECT source.loan_id::text FROM {relation} AS source WHERE source.loan_id");
-    [
-        format!(
-            "{with_clause} SELECT found.* FROM {ids}, LATERAL ({query} = changed.id OFFSET 0) AS found"
-        ),
-        format!("{with_clause} {query} IN (SELECT changed.id FROM {ids})"),
-    ]
 }
 
 /// Returns the SQL condition that the relation has, or its control relation counts, a row without a `loan_id`.

@@ -1,7 +1,10 @@
 //! Builds a subquery that has the views' own text, so that a part of it can be replaced.
 
+use std::{collections::BTreeSet, sync::LazyLock};
+
 use anyhow::Result;
 use regex::{Captures, Regex};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     catalog::{Dependency, format_oids},
@@ -12,8 +15,10 @@ use super::{
 /// Delimits the bodies of the installed functions, which include such text.
 pub const DOLLAR_QUOTE: &str = "$bulwark$";
 /// A string literal, a parenthesis, or a name with its qualifiers.
-pub const TOKEN_PATTERN: &str =
-    r#"'[^']*'|[()]|(?:(?:"[^"]*")+|[\w$]+)(?:\.(?:(?:"[^"]*")+|[\w$]+))*"#;
+pub static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"'[^']*'|[()]|(?:(?:"[^"]*")+|[\w$]+)(?:\.(?:(?:"[^"]*")+|[\w$]+))*"#)
+        .expect("the pattern is valid")
+});
 
 #[derive(Clone)]
 pub struct RelationText {
@@ -49,6 +54,30 @@ pub async fn read_relation_texts(
     Ok(relations)
 }
 
+/// Returns those of `views` that have one of `oids`, or read such a view.
+pub fn list_readers(mut views: Vec<RelationText>, mut oids: BTreeSet<u32>) -> Vec<RelationText> {
+    let is_reader = |view: &RelationText, other: &RelationText| {
+        (TOKEN.find_iter(view.query.as_deref().unwrap_or_default()))
+            .any(|token| token.as_str() == other.qualified_name)
+    };
+    let mut pending = Vec::from_iter(views.iter().filter(|view| oids.contains(&view.oid)));
+    while let Some(other) = pending.pop() {
+        pending
+            .extend((views.iter()).filter(|view| is_reader(view, other) && oids.insert(view.oid)));
+    }
+    views.retain(|view| oids.contains(&view.oid));
+    views
+}
+
+/// Returns a hash of a query that stays the same if a later server omits the qualifiers of columns, as version 16 does.
+pub fn compute_text_hash(query: &str) -> String {
+    let pattern = Regex::new(r#"(?:"[^"]*"|[a-z_][\w$]*)\.|["\s]"#).expect("the pattern is valid");
+    format!(
+        "{:016x}",
+        xxh3_64(pattern.replace_all(query, "").as_bytes())
+    )
+}
+
 /// Returns a subquery for `qualified_name` in which a `WITH` query replaces each of `relations`: a view's `query`, or
 /// the result of `format_table_query`.
 pub fn format_subquery(
@@ -66,20 +95,54 @@ pub fn format_with_clause(
     qualified_name: &str,
     format_table_query: impl Fn(&RelationText) -> String,
 ) -> [String; 2] {
-    let pattern = Regex::new(TOKEN_PATTERN).expect("the pattern is valid");
-    let remove_schema = |token: &Captures| {
-        let relation = (relations.iter()).find(|relation| relation.qualified_name == token[0]);
-        (relation.map_or(&token[0], |relation| &relation.name)).to_owned()
-    };
-    let queries = relations.iter().map(|relation| {
-        let query = match &relation.query {
-            Some(text) => pattern.replace_all(text, remove_schema).into_owned(),
-            None => format_table_query(relation),
+    // Each query has a name of its own, since two relations, or one and a view's `WITH` query, can share one.
+    let format_name = |index: usize| format!("\"bulwark relation {index}\"");
+    let find_index =
+        |name: &str| (relations.iter()).position(|relation| relation.qualified_name == name);
+    let rename_relations = |text: &str| {
+        let rename_relation = |captures: &Captures| {
+            let token = captures.get_match();
+            let (before, after) = (&text[..token.start()], &text[token.end()..]);
+            // A type or a function can have the relation's name.
+            let index = find_index(token.as_str())
+                .filter(|_| !before.ends_with("::") && !after.starts_with('('));
+            // The server writes keywords in uppercase.
+            let has_alias = matches!(after.as_bytes(), [b' ', b'a'..=b'z' | b'_' | b'"', ..]);
+            match index {
+                None => token.as_str().to_owned(),
+                Some(index) if has_alias => format_name(index),
+                Some(index) => format!("{} {}", format_name(index), relations[index].name),
+            }
         };
-        format!("{} AS NOT MATERIALIZED ({query})", relation.name)
+        TOKEN.replace_all(text, rename_relation).into_owned()
+    };
+    let queries = relations.iter().enumerate().map(|(index, relation)| {
+        let query = (relation.query.as_deref())
+            .map_or_else(|| format_table_query(relation), rename_relations);
+        format!("{} AS NOT MATERIALIZED ({query})", format_name(index))
     });
     // With `RECURSIVE`, the queries can be in any order.
     let queries = Vec::from_iter(queries).join(", ");
-    let name = pattern.replace(qualified_name, remove_schema);
-    [format!("WITH RECURSIVE {queries}"), name.into_owned()]
+    let name = find_index(qualified_name).map_or(qualified_name.to_owned(), format_name);
+    [format!("WITH RECURSIVE {queries}"), name]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hash_of_a_view_survives_an_upgrade_of_the_server() {
+        let hash = compute_text_hash(
+            r#"SELECT loans.id, "Fees".fee FROM public.loans WHERE (loans.rate > 1.5)"#,
+        );
+        assert_eq!(
+            hash,
+            compute_text_hash("SELECT id,\n  fee FROM public.loans WHERE (rate > 1.5)")
+        );
+        assert_ne!(
+            hash,
+            compute_text_hash("SELECT id, fee FROM public.loans WHERE (rate > 2.5)")
+        );
+    }
 }

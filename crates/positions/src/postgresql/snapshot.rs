@@ -13,7 +13,7 @@ use tokio::{
 
 use super::{
     SourceContext,
-    branch_samples::BranchSamples,
+    branch_means::BranchMeans,
     catalog_thread::run_on_catalog_thread,
     change_log::{ChangeLog, FormerChangeLog},
     changes::Cursor,
@@ -184,10 +184,9 @@ async fn read_snapshot(
     connection
         .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
         .await?;
-    let strategy = (installation.as_ref()).map(|&(.., strategy, _)| strategy);
-    let branch_samples =
-        BranchSamples::read(&connection, context, &layout, &book, strategy, &mut notes);
-    let branch_samples = match branch_samples.await {
+    let branch_means =
+        BranchMeans::read(&connection, context, &layout, &book, installation.is_some());
+    let branch_means = match branch_means.await {
         // Only the next change log reads the branches with its owner's rights.
         Err(error)
             if config.mode == PostgresqlMode::Follow
@@ -200,7 +199,7 @@ async fn read_snapshot(
             connection
                 .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
                 .await?;
-            BranchSamples::default()
+            BranchMeans::default()
         }
         result => result?,
     };
@@ -227,7 +226,7 @@ async fn read_snapshot(
     );
     control.check_book(&book, &unusable_amounts)?;
     check_units(&book, context.expected_means)?;
-    branch_samples.check_units()?;
+    branch_means.check_units(&book)?;
     ensure!(
         control.has_stored_as_of() || !host.server.is_standby || replayed_at.is_some(),
         "the standby reports no replayed commit, so its lag is unknown; commit a heartbeat on its primary, or store as_of"
@@ -264,7 +263,7 @@ async fn read_snapshot(
                 strategy,
                 checks_indexes,
                 unusable_amounts,
-                branch_samples,
+                branch_means,
                 expiry: control.has_stored_as_of().then_some(expiry),
                 max_age: context.max_age,
                 newest_as_of: context.newest_as_of.clone(),

@@ -4,7 +4,7 @@
 
 use postgres_protocol::escape::escape_literal;
 
-use super::{definitions::Definitions, node_tree::Node, union_operands::Operand};
+use super::{definitions::Definitions, node_tree::Node};
 
 const TEXT_TYPE_OID: u32 = 25;
 const VARLENA_HEADER_BYTE_COUNT: usize = 4;
@@ -19,8 +19,6 @@ pub struct Term {
     pub column_names: Vec<String>,
     /// The SQL type in which it is compared, if its equality is known.
     pub key_type: Option<&'static str>,
-    /// Those through which it has passed.
-    pub union_operands: Vec<Operand>,
 }
 
 /// Where a value comes from: one entry for each `UNION` branch, which is `None` unless the value is a term there.
@@ -40,10 +38,6 @@ impl Origin {
 
     fn map_terms(self, convert: impl Fn(Term) -> Option<Term>) -> Self {
         Self(self.0.into_iter().map(|term| convert(term?)).collect())
-    }
-
-    pub fn add_operand(&mut self, operand: Operand) {
-        (self.0.iter_mut().flatten()).for_each(|term| term.union_operands.push(operand));
     }
 
     /// Keeps the terms for which the cast loses no information.

@@ -1,16 +1,18 @@
 //! Rewrites a relation so that only one of its `UNION` branches has rows.
 //!
-//! The lineage names a branch by operators of the stored trees. The server writes those in a fixed order, so the nth
+//! A path names a branch by operators of the stored trees. The server writes those in a fixed order, so the nth
 //! operator of a view's tree is the nth of its text.
 
-use std::{cmp::Reverse, collections::HashMap, ops::Range};
-
-use regex::Regex;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
+    ops::Range,
+};
 
 use super::{
     definitions::Definitions,
     node_tree::Node,
-    relation_texts::{RelationText, TOKEN_PATTERN, format_with_clause},
+    relation_texts::{RelationText, TOKEN},
 };
 
 /// The clauses of a query that can have a subquery, in the order of its text.
@@ -23,7 +25,7 @@ const CLAUSE_FIELDS: [&str; 5] = [
 ];
 
 /// One side of a `UNION` in [`Definitions::trees`].
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Operand {
     operator_address: usize,
     /// 0 for the left side, and 1 for the right.
@@ -35,6 +37,13 @@ impl Operand {
         Self {
             operator_address: std::ptr::from_ref(operator).addr(),
             side,
+        }
+    }
+
+    pub fn get_opposite(self) -> Self {
+        Self {
+            side: 1 - self.side,
+            ..self
         }
     }
 }
@@ -67,32 +76,25 @@ impl UnionViews {
         }
     }
 
-    /// Returns a `WITH` clause and a name for the rows of `relation_name` that come from within all of `operands`, if the text has those.
-    pub fn format_branch(&self, relation_name: &str, operands: &[Operand]) -> Option<[String; 2]> {
+    /// Returns all views with an empty operand opposite each of `operands`, and the OIDs of those that have changed.
+    pub fn omit_opposite_operands(
+        &self,
+        operands: &BTreeSet<Operand>,
+    ) -> Option<(Vec<RelationText>, BTreeSet<u32>)> {
         let mut ranges = (operands.iter())
             .map(|operand| self.opposite_ranges.get(operand).cloned())
             .collect::<Option<Vec<_>>>()?;
         ranges.sort_by_key(|(_, range)| Reverse(range.start));
-        let mut views = self.views.clone();
+        let (mut views, mut changed_oids) = (self.views.clone(), BTreeSet::new());
         for (index, range) in ranges {
             // The empty operand still determines the names and the types of the columns.
             let query = views[index].query.as_mut()?;
             let operand = query.get(range.clone())?;
             let operand = format!(" SELECT * FROM ({operand}) AS omitted WHERE false ");
             query.replace_range(range, &operand);
+            changed_oids.insert(views[index].oid);
         }
-        // Two `WITH` queries cannot have one name, so the server reads such a view itself if it is unchanged.
-        let is_ambiguous = |view: &RelationText| {
-            (self.views.iter()).any(|other| other.name == view.name && other.oid != view.oid)
-        };
-        let mut originals = self.views.iter();
-        views.retain(|view| {
-            originals
-                .next()
-                .is_some_and(|original| original.query != view.query)
-                || !is_ambiguous(view)
-        });
-        Some(format_with_clause(&views, relation_name, |_| String::new()))
+        Some((views, changed_oids))
     }
 }
 
@@ -137,10 +139,9 @@ struct Level {
 /// Returns both operands of each set operator in the result of `pg_get_viewdef`. That has keywords in uppercase, and
 /// parentheses around each operand with another operator or a clause that follows it.
 fn list_operand_ranges(text: &str) -> Option<Vec<[Range<usize>; 2]>> {
-    let pattern = Regex::new(TOKEN_PATTERN).expect("the pattern is valid");
     let (mut ranges, mut levels) = (Vec::<[Range<usize>; 2]>::new(), vec![Level::default()]);
     let mut previous = "(";
-    for token in pattern.find_iter(text) {
+    for token in TOKEN.find_iter(text) {
         let (word, level) = (token.as_str(), levels.last_mut()?);
         let is_operator = matches!(word, "UNION" | "EXCEPT" | "INTERSECT");
         if (is_operator || matches!(word, ")" | "ORDER" | "LIMIT" | "OFFSET" | "FETCH"))

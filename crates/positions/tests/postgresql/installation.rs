@@ -15,7 +15,7 @@ fn change_log_of_another_release_is_refused_with_its_remedy() {
     server.run_sql(r#"UPDATE bulwark.change_log_state SET definition = '{"format_version": 2}'"#);
     let source = server.open_source(FOLLOW);
     assert_contains(
-        &source.assert_refused("its format_version is 2, expected 3"),
+        &source.assert_refused("its format_version is 2, expected 4"),
         "bulwark book print-sql",
     );
     server.install_change_log(FOLLOW).unwrap();

@@ -46,7 +46,7 @@ fn branch_is_refused_unless_it_has_the_means_that_are_stated_for_it() {
         &server.check_database(&settings).unwrap_err(),
         "let the agent's role read its columns",
     );
-    server.run_sql("GRANT SELECT (id) ON loans, cards TO bulwark");
+    server.run_sql("GRANT SELECT ON loans, cards TO bulwark");
     server.check_database(&settings).unwrap();
 }
 
@@ -67,7 +67,7 @@ fn branch_that_gets_a_wrong_unit_after_the_snapshot_is_refused_at_once() {
 }
 
 #[test]
-fn unit_of_a_large_table_is_checked_by_a_sample() {
+fn unit_of_a_large_table_is_checked() {
     let server = start_united_server(1000);
     server.run_sql(
         "ALTER TABLE cards ADD filler text DEFAULT repeat('x', 1900); ALTER TABLE cards ALTER filler SET STORAGE PLAIN;
@@ -99,7 +99,6 @@ fn upgrade_check_names_a_wrong_unit_beside_the_former_change_log() {
         &server.check_database(MEANS).unwrap_err(),
         "is of another release",
     );
-    server.run_sql("GRANT SELECT (id) ON loans, cards TO bulwark");
     assert_contains(
         &check_upgrade().unwrap(),
         "note: during the stop: the change log",
@@ -123,6 +122,7 @@ fn wrong_unit_in_one_of_two_branches_of_one_table_is_refused() {
 
 const PART_MEANS: &str = "expected_mean_cents_by_table.'public.loans#2' = { balance = 4000, variable_rate_balance = 1, monthly_payment = 40 }\n";
 const WRONG_PART_UNIT: &str = "the loans of public.loans#2 may have another unit";
+const UNCHECKED_BRANCHES: &str = "expected_mean_cents_by_table.'public.bulwark_loans' = {}\n";
 /// The loans with an ID up to 10 are a hundredth of the others.
 const PRODUCTS: &str = "SELECT * FROM loans WHERE id > 10 UNION ALL SELECT id, borrower, balance / 100, payment / 100 FROM loans WHERE id <= 10";
 
@@ -163,7 +163,7 @@ fn each_branch_of_one_table_has_its_own_means_wherever_its_condition_is() {
         server.install_change_log(MEANS).unwrap();
         for strategy in [0, 1] {
             let query = format!(
-                "SELECT min(part_index) FROM bulwark.find_parts((SELECT jsonb_array_length(definition -> 'branches') - 1 FROM bulwark.change_log_state), '{{5, 50, 500}}', {strategy}) GROUP BY part_loan ORDER BY part_loan"
+                "SELECT min(branch_index) FROM bulwark.read_branches('{{5, 50, 500}}', {strategy}) GROUP BY branch_loan ORDER BY branch_loan"
             );
             assert_eq!(server.run_sql(&query), "1\n0", "{rows}");
         }
@@ -210,23 +210,112 @@ fn start_restricted_server(rows: &str) -> Server {
 }
 
 #[test]
-fn correct_branches_of_one_table_need_no_further_privilege() {
-    let server = start_restricted_server(&PRODUCTS.replace(" / 100", ""));
+fn wrong_unit_in_a_branch_of_a_table_that_the_role_cannot_read_is_refused() {
+    let server = start_restricted_server(PRODUCTS);
+    let settings = format!("{SNAPSHOTS}{MEANS}");
     assert_contains(
-        &server
-            .check_database(&format!("{SNAPSHOTS}{MEANS}"))
-            .unwrap(),
-        "note: one mean covers several branches: cannot tell the UNION branches of public.loans apart",
+        &server.check_database(&settings).unwrap_err(),
+        "cannot check the unit of the loans of public.loans#1; if a privilege is missing",
+    );
+    (server.check_database(&format!("{settings}{UNCHECKED_BRANCHES}"))).unwrap();
+    server.run_sql("GRANT SELECT ON loans TO bulwark");
+    assert_contains(
+        &server.check_database(&settings).unwrap_err(),
+        WRONG_PART_UNIT,
     );
 }
 
 #[test]
-#[should_panic(expected = "SOURCE11: a branch with a wrong unit is accepted")]
-fn wrong_unit_in_a_branch_of_a_table_that_the_role_cannot_read_is_refused() {
-    let server = start_restricted_server(PRODUCTS);
-    let error = (server.check_database(&format!("{SNAPSHOTS}{MEANS}")))
-        .expect_err("SOURCE11: a branch with a wrong unit is accepted");
-    assert_contains(&error, WRONG_PART_UNIT);
+fn wrong_unit_in_a_branch_of_a_materialized_view_is_refused() {
+    let server = start_united_server(100);
+    server.run_sql(&format!(
+        "CREATE MATERIALIZED VIEW copied AS {PRODUCTS}; {} {}",
+        define_view("copied"),
+        store_control("copied")
+    ));
+    let settings = format!("{SNAPSHOTS}{MEANS}");
+    assert_contains(
+        &server.check_database(&settings).unwrap_err(),
+        WRONG_PART_UNIT,
+    );
+    server
+        .check_database(&format!("{settings}{PART_MEANS}"))
+        .unwrap();
+    // The branch no longer returns the copy's loans.
+    server.run_sql("DELETE FROM loans WHERE id <= 10");
+    assert_contains(
+        &server.check_database(&settings).unwrap_err(),
+        "the loans of public.bulwark_loans may have another unit",
+    );
+}
+
+/// Returns `count` branches of ten loans, of which the last has the balances divided by `divisor`.
+fn format_many_branches(count: u32, divisor: u32) -> String {
+    let format_branch = |number| {
+        let divisor = if number == count { divisor } else { 1 };
+        format!(
+            "SELECT id, borrower, balance / {divisor} AS balance, payment FROM loans WHERE id > {number} * 10 - 10 AND id <= {number} * 10"
+        )
+    };
+    format!(
+        "({}) l",
+        Vec::from_iter((1..=count).map(format_branch)).join(" UNION ALL ")
+    )
+}
+
+#[test]
+fn wrong_unit_in_the_last_of_the_most_branches_is_refused_at_once() {
+    let server = start_united_server(630);
+    server.run_sql(&define_views(&format_many_branches(64, 100)));
+    let source = server.install_and_follow(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!("INSERT INTO loans SELECT id, '{APPLICANT}', 400000, 4000 FROM generate_series(631, 640) AS id"));
+    source.assert_refused("the loans of public.loans#64 may have another unit");
+}
+
+#[test]
+fn union_whose_branches_cannot_be_read_separately_is_refused() {
+    let server = start_united_server(650);
+    server.run_sql(&format!(
+        "CREATE VIEW united AS {PRODUCTS};
+         CREATE FUNCTION get_balance(loan bigint) RETURNS bigint STABLE RETURN (SELECT balance FROM united WHERE id = loan);
+         CREATE FUNCTION list_loans() RETURNS SETOF united STABLE BEGIN ATOMIC TABLE united; END"
+    ));
+    for (rows, cause) in [
+        (
+            &*format_many_branches(65, 100),
+            "an amount has over 64 branches",
+        ),
+        (
+            "(SELECT id, borrower, get_balance(id) AS balance, payment FROM loans) l",
+            "the function public.get_balance, which reads a UNION",
+        ),
+        (
+            "list_loans()",
+            "the function public.list_loans, which reads a UNION",
+        ),
+    ] {
+        server.run_sql(&define_views(rows));
+        server.install_change_log(MEANS).unwrap();
+        for mode in [FOLLOW, SNAPSHOTS] {
+            let settings = format!("{mode}{MEANS}");
+            assert_contains(&server.check_database(&settings).expect_err(rows), cause);
+            (server.check_database(&format!("{settings}{UNCHECKED_BRANCHES}"))).expect(rows);
+        }
+    }
+}
+
+#[test]
+fn branches_of_a_replaced_view_are_not_read_through_the_former_text() {
+    let server = start_united_server(100);
+    let former = PRODUCTS.replace("> 10", "> 0").replace("<= 10", "<= 0");
+    server.run_sql(&define_views(&format!("({former}) l")));
+    let source = server.install_and_follow(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&define_views(&format!("({PRODUCTS}) l")));
+    source.assert_refused("the change log was installed for union_branches");
+    server.install_change_log(MEANS).unwrap();
+    source.assert_refused(WRONG_PART_UNIT);
 }
 
 /// Runs `statements`, and returns the result of `check-database` for a followed relation with `rows`.
@@ -257,6 +346,11 @@ fn branches_of_views_with_equal_names_have_their_own_means() {
         "CREATE SCHEMA a; CREATE SCHEMA b; CREATE VIEW a.v AS {large}; CREATE VIEW b.v (id, borrower, balance, payment) AS {small}"
     );
     let result = check_rows(&statements, "TABLE a.v UNION ALL TABLE b.v");
+    assert_contains(&result.unwrap_err(), WRONG_PART_UNIT);
+    let statements = format!(
+        "CREATE SCHEMA a; CREATE SCHEMA b; CREATE VIEW a.v AS {PRODUCTS}; CREATE VIEW b.v AS TABLE a.v"
+    );
+    let result = check_rows(&statements, "WITH v AS (TABLE b.v) TABLE v");
     assert_contains(&result.unwrap_err(), WRONG_PART_UNIT);
 }
 
@@ -311,23 +405,16 @@ fn joined_branch_that_gets_a_wrong_unit_after_the_snapshot_is_refused_at_once() 
 }
 
 #[test]
-fn joined_union_that_supplies_no_whole_balance_needs_no_means() {
+fn joined_union_that_supplies_no_amount_needs_no_means() {
     let server = start_united_server(100);
     server.run_sql("UPDATE loans SET balance = 4000, payment = 40 WHERE id <= 10");
     let split = "(SELECT * FROM loans WHERE id > 10 UNION ALL SELECT * FROM loans WHERE id <= 10)";
-    for (columns, union) in [
-        ("u.borrower, loans.balance", split.to_owned()),
-        (
-            "loans.borrower, loans.balance * sign(u.payment) AS balance",
-            split.to_owned(),
-        ),
-        (
-            "loans.borrower, u.balance",
-            format!("(SELECT id, sum(balance) AS balance FROM {split} s GROUP BY id)"),
-        ),
+    for columns in [
+        "u.borrower, loans.balance",
+        "loans.borrower, CASE WHEN u.payment > 0 THEN loans.balance END AS balance",
     ] {
         let rows =
-            format!("(SELECT id, {columns}, loans.payment FROM loans JOIN {union} u USING (id)) l");
+            format!("(SELECT id, {columns}, loans.payment FROM loans JOIN {split} u USING (id)) l");
         server.run_sql(&define_views(&rows));
         server.install_change_log(MEANS).unwrap();
         server.check_database(MEANS).expect(&rows);
@@ -335,16 +422,54 @@ fn joined_union_that_supplies_no_whole_balance_needs_no_means() {
 }
 
 #[test]
-fn correct_joined_union_needs_no_privilege_on_its_tables() {
+fn union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit() {
     let server = start_united_server(100);
-    let union = format!("({})", PRODUCTS.replace(" / 100", ""));
-    server.run_sql(&define_views(&format_joined_rows("JOIN", &union)));
-    server.run_sql("REVOKE ALL ON loans FROM bulwark");
-    let report = server.check_database(&format!("{SNAPSHOTS}{MEANS}"));
-    assert_contains(&report.unwrap(), "note: one mean covers several branches");
+    let join = "FROM loans JOIN united u USING (id)";
+    for query in [
+        format!("loans.balance, u.payment {join}"),
+        format!("u.balance + loans.payment, loans.payment {join}"),
+        format!("loans.balance * u.payment / 4000, loans.payment {join}"),
+        format!("(to_jsonb(u) ->> 'balance')::bigint, loans.payment {join}"),
+        format!("part, loans.payment {join}, unnest(ARRAY[u.balance]) AS part"),
+        format!("max(u.balance) OVER (PARTITION BY id), loans.payment {join}"),
+        format!("u.balance * rate, loans.payment {join}, (SELECT 1 AS rate UNION SELECT 2 WHERE false) r"),
+        "coalesce(u.balance, 0) + 9000, loans.payment FROM loans LEFT JOIN united u USING (id)".into(),
+        "least(u.balance, loans.balance), loans.payment FROM loans LEFT JOIN united u USING (id)".into(),
+        "(SELECT sum(balance) FROM united WHERE id = loans.id), payment FROM loans".into(),
+        "balance, payment FROM (TABLE united EXCEPT TABLE cards) AS loans".into(),
+        "balance, payment FROM (WITH RECURSIVE r AS (TABLE united UNION TABLE r) TABLE r) AS loans".into(),
+        // Draws and repayments.
+        "sum(u.balance), loans.payment FROM loans JOIN (TABLE united UNION ALL SELECT id, '', -100, 0 FROM loans) u USING (id) GROUP BY id, 2, 4".into(),
+    ] {
+        let rows = format!("(SELECT id, loans.borrower, {query}) l (id, borrower, balance, payment)");
+        for is_wrong in [false, true] {
+            let union = PRODUCTS.replace("100", if is_wrong { "100" } else { "1" });
+            server.run_sql(&format!("CREATE OR REPLACE VIEW united AS {union}; {}", define_views(&rows)));
+            server.install_change_log(MEANS).unwrap();
+            for mode in [FOLLOW, SNAPSHOTS] {
+                match server.check_database(&format!("{mode}{MEANS}")) {
+                    Ok(_) => assert!(!is_wrong, "{rows}"),
+                    Err(error) => assert!(is_wrong && error.contains("may have another unit"), "{rows}: {error}"),
+                }
+            }
+        }
+    }
 }
 
-/// Returns a server with `rows` over 6,000 loans. Each takes a page, and the table's sample has a sixth of the pages.
+#[test]
+fn large_branch_whose_loans_are_all_replaced_in_a_wrong_unit_is_refused_at_once() {
+    let server = start_united_server(3000);
+    server.run_sql("INSERT INTO cards TABLE loans");
+    let source = server.open_source(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "DELETE FROM cards; {}",
+        ADD_CARDS.replace("1, 10", "5001, 5010")
+    ));
+    source.assert_refused(WRONG_UNIT);
+}
+
+/// Returns a server with `rows` over 6,000 loans. Each takes a page.
 fn start_large_server(rows: &str) -> Server {
     let server = start_united_server(100);
     let rows = rows.replace('*', "id, borrower, balance, payment");
@@ -362,10 +487,9 @@ fn wrong_unit_in_a_small_branch_of_a_large_table_is_refused() {
     let server = start_large_server(PRODUCTS);
     for mode in [FOLLOW, SNAPSHOTS] {
         let error = (server.check_database(&format!("{mode}{MEANS}")))
-            .expect_err("an unsampled branch with a wrong unit is accepted");
+            .expect_err("a small branch with a wrong unit is accepted");
         assert_contains(&error, WRONG_PART_UNIT);
-        let report = server.check_database(&format!("{mode}{MEANS}{PART_MEANS}"));
-        assert!(!report.unwrap().contains("one mean covers"));
+        (server.check_database(&format!("{mode}{MEANS}{PART_MEANS}"))).unwrap();
     }
 }
 
@@ -386,11 +510,8 @@ fn correct_branches_of_a_large_table_are_accepted() {
         define_view(&rows)
     ));
     server.install_change_log(MEANS).unwrap();
-    let count_query = "SELECT count(*) FROM bulwark.resample_part(0, 2)";
-    assert_eq!(server.run_sql(count_query), "50");
     for mode in [FOLLOW, SNAPSHOTS] {
-        let report = server.check_database(&format!("{mode}{MEANS}")).unwrap();
-        assert!(!report.contains("one mean covers"), "{report}");
+        server.check_database(&format!("{mode}{MEANS}")).unwrap();
     }
 }
 
@@ -429,19 +550,17 @@ fn loan_that_leaves_a_branch_leaves_its_mean() {
 }
 
 #[test]
-#[should_panic(expected = "SOURCE11: a summed branch with a wrong unit is accepted")]
 fn wrong_unit_in_a_joined_union_that_is_summed_is_refused() {
     let union = format!(
         "(SELECT id, sum(balance) AS balance, sum(payment) AS payment FROM ({PRODUCTS}) p GROUP BY id)"
     );
     let rows = format!("SELECT * FROM {}", format_joined_rows("JOIN", &union));
-    let error = check_rows("SELECT", &rows)
-        .expect_err("SOURCE11: a summed branch with a wrong unit is accepted");
+    let error =
+        check_rows("SELECT", &rows).expect_err("a summed branch with a wrong unit is accepted");
     assert_contains(&error, WRONG_PART_UNIT);
 }
 
 #[test]
-#[should_panic(expected = "SOURCE11: a new branch with a wrong unit is accepted")]
 fn branch_with_inlined_reads_that_gets_a_wrong_unit_is_refused_at_once() {
     let server = start_united_server(3000);
     let rows = format!(
@@ -462,7 +581,7 @@ fn branch_with_inlined_reads_that_gets_a_wrong_unit_is_refused_at_once() {
     assert_ne!(
         source.read_balance(APPLICANT),
         Ok(40_000),
-        "SOURCE11: a new branch with a wrong unit is accepted"
+        "a new branch with a wrong unit is accepted"
     );
     source.assert_refused(WRONG_PART_UNIT);
 }

@@ -53,8 +53,8 @@ BEGIN
 END $bulwark$;
 CALL {schema}.install_triggers();
 
--- The loans that were changed by the transactions that the snapshot $1 does not see. Beside a loan, changed_table is its
--- UNION branch, if known. Otherwise it is the table whose change needs a snapshot, or -1 for the log, or -2 for a NULL loan_id.
+-- The loans that were changed by the transactions that the snapshot $1 does not see. Without a loan, changed_table is
+-- the table whose change needs a snapshot, or -1 for the log, or -2 for a NULL loan_id.
 CREATE OR REPLACE FUNCTION {schema}.list_changed_loans(pg_snapshot) RETURNS TABLE (changed_table int, changed_loan text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
 BEGIN
@@ -128,19 +128,17 @@ END $bulwark$;
 
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
 -- $2 selects one of three queries with the same result. With $3, a damaged index needs a snapshot too.
--- It finds the part of each changed loan of the UNION branches $4.
-CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT true, int[] DEFAULT '{}')
+-- With $4, it also returns each UNION branch's rows of those loans.
+CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT true, bool DEFAULT false)
 RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
     loan_ids text[];
-    branch_loans text[];
     reloaded_table int;
 BEGIN
     SELECT array_agg(DISTINCT changed_loan COLLATE "C") FILTER (WHERE changed_loan IS NOT NULL),
-        array_agg(changed_table || ' 0 ' || changed_loan) FILTER (WHERE changed_table >= 0 AND changed_table <> ALL ($4) AND changed_loan IS NOT NULL),
         max(changed_table) FILTER (WHERE changed_loan IS NULL)
-    INTO loan_ids, branch_loans, reloaded_table FROM {schema}.list_changed_loans($1);
+    INTO loan_ids, reloaded_table FROM {schema}.list_changed_loans($1);
     IF reloaded_table = -2 THEN
         IF NOT ({has_null_loan_id}) THEN reloaded_table := NULL; END IF;
     END IF;
@@ -159,42 +157,29 @@ BEGIN
             WHEN 1 THEN RETURN QUERY {query_for_all_loans};
             WHEN 2 THEN RETURN QUERY SELECT {array_elements} FROM {schema}.read_inlined(loan_ids) AS cells;
         END CASE;
-        kind := 'branch';
-        IF $4 <> '{}' THEN
-            branch_loans := branch_loans || ARRAY(SELECT concat_ws(' ', branch, min(part_index), part_loan)
-                FROM unnest($4) AS branch, {schema}.find_parts(branch, loan_ids, $2) GROUP BY branch, part_loan);
+        IF $4 THEN
+            RETURN QUERY SELECT 'branch', branch_index::text, branch_loan, amount_1, amount_2, amount_3{null_holders}
+            FROM {schema}.read_branches(loan_ids, $2);
         END IF;
-        FOREACH subject IN ARRAY coalesce(branch_loans, '{}') LOOP RETURN NEXT; END LOOP;
     END IF;
 END $bulwark$;
 
--- The IDs in $2 percent of the table of the UNION branch $1, whose unit the agent checks.
-CREATE OR REPLACE FUNCTION {schema}.sample_branch(int, real) RETURNS SETOF text
+-- Opens a cursor for the loan_id and the amounts of each row of the UNION branch $1, whose unit the agent checks.
+CREATE OR REPLACE FUNCTION {schema}.open_branch(int) RETURNS void
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
 #variable_conflict use_column
-BEGIN{branch_samples}
+DECLARE
+    branch_cursor refcursor := 'bulwark_branch';
+BEGIN{branch_openings}
 END $bulwark$;
 
--- Several operands of a UNION can share the table of the branch $1. These are the IDs that its part $2 has of $3 percent.
-CREATE OR REPLACE FUNCTION {schema}.sample_part(int, int, real) RETURNS SETOF text
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
-#variable_conflict use_column
-BEGIN{part_samples}
-END $bulwark$;
-
--- A sample of all loans of the part $2 of the branch $1, for a part of which that function returns too few.
-CREATE OR REPLACE FUNCTION {schema}.resample_part(int, int) RETURNS SETOF text
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
-#variable_conflict use_column
-BEGIN{part_resamples}
-END $bulwark$;
-
--- Which of the loans $2 each part of the branch $1 has. $3 selects the query, as for read_changes.
+-- The same cells of the loans $1 in each branch. $2 selects the query, as for read_changes.
 -- A parallel plan of an empty operand would start its workers for each loan.
-CREATE OR REPLACE FUNCTION {schema}.find_parts(int, text[], int) RETURNS TABLE (part_index int, part_loan text)
+CREATE OR REPLACE FUNCTION {schema}.read_branches(text[], int)
+RETURNS TABLE (branch_index int, branch_loan text, amount_1 text, amount_2 text, amount_3 text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $bulwark$
 #variable_conflict use_column
-BEGIN{part_lookups}
+BEGIN{branch_reads}
 END $bulwark$;
 
 -- Changes with whatever can alter the relations $1, the functions $2, the columns $4 of the tables $3, or the types and
@@ -256,12 +241,12 @@ $bulwark$;
 INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
 REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.sample_part, {schema}.find_parts,
-    {schema}.resample_part, {schema}.prune_changes FROM PUBLIC;
+    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.open_branch, {schema}.read_branches,
+    {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.sample_branch, {schema}.sample_part, {schema}.find_parts,
-    {schema}.resample_part, {schema}.prune_changes, {schema}.get_fingerprint TO {role};
+    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.open_branch, {schema}.read_branches,
+    {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;

@@ -119,8 +119,20 @@ impl Server {
     pub fn install_change_log(&self, settings: &str) -> Result<(), String> {
         let script =
             build_runtime().block_on(self.build_commands(settings)?.build_install_script());
-        self.try_sql(&script.map_err(|error| error.to_string())?)
-            .map(drop)
+        // The script can exceed the length of an argument.
+        let path = self.get_directory().join("bulwark.sql");
+        std::fs::write(path, script.map_err(|error| error.to_string())?).unwrap();
+        let connection = self.get_owner_connection();
+        (self.run_program(
+            "psql",
+            [
+                "-Xq",
+                "--set=ON_ERROR_STOP=1",
+                "--file=bulwark.sql",
+                &connection,
+            ],
+        ))
+        .map(drop)
     }
 
     pub fn check_database(&self, settings: &str) -> Result<String, String> {

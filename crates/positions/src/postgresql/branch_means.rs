@@ -1,0 +1,251 @@
+//! Checks the unit of each `UNION` branch of a relation, since a small branch does not move the mean of the book.
+//!
+//! Invariant: after a snapshot and after each read, each positive amount of the book counts in exactly one mean. That is
+//! the mean of the first branch that alone comes closest to the amount, or else that of the amounts which no branch
+//! returns. A book whose branches cannot be read is refused.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Context, Result, bail};
+use bulwark_sealing::VALUE_COUNT;
+use futures::future::try_join;
+use tokio_postgres::SimpleQueryRow;
+
+use super::{
+    SourceContext, amount_operands::MAX_PATH_COUNT, connection::Connection, layout::Layout,
+    timing::SNAPSHOT_TIMEOUT, units::check_means,
+};
+use crate::{Book, LoanKey, config::ExpectedMeans};
+
+/// The mean of fewer amounts can be a tenth of the expected one by chance, as for a product's first loan.
+const MIN_AMOUNT_COUNT: i128 = 10;
+const FETCH_ROW_COUNT: usize = 20_000;
+const _: () = assert!(MAX_PATH_COUNT * VALUE_COUNT <= u8::MAX as usize);
+
+/// The sum and the count of the positive amounts of each column.
+type Sums = [(i128, i128); VALUE_COUNT];
+
+struct BranchMean {
+    /// Its key in `expected_mean_cents_by_table`.
+    name: String,
+    expected_means: ExpectedMeans,
+    has_amount: [bool; VALUE_COUNT],
+    sums: Sums,
+}
+
+impl BranchMean {
+    fn check_units(&self, sums: Sums) -> Result<()> {
+        let means = sums.map(|(sum, count)| (count >= MIN_AMOUNT_COUNT).then(|| sum / count));
+        check_means(means, self.expected_means).with_context(|| {
+            format!(
+                "the loans of {0} may have another unit; if their amounts are right, state their means as expected_mean_cents_by_table.\"{0}\"",
+                self.name
+            )
+        })
+    }
+}
+
+/// The branch in whose mean an amount counts.
+#[derive(Clone, Copy, Default)]
+struct Assignment {
+    branch_index: u8,
+    /// The ratio of the lesser to the greater of the branch's and the book's amount, from 1 to 255. 0 without a branch.
+    similarity: u8,
+}
+
+#[derive(Default)]
+pub struct BranchMeans {
+    branches: Vec<BranchMean>,
+    /// For the amounts that no branch returns. Its `sums` are unused. `None` if no branch is checked.
+    remainder: Option<BranchMean>,
+    assignments: HashMap<LoanKey, [Assignment; VALUE_COUNT]>,
+}
+
+impl BranchMeans {
+    /// Needs the transaction from which `book` was copied. With `has_change_log`, its owner's rights apply.
+    pub async fn read(
+        connection: &Connection,
+        context: &SourceContext,
+        layout: &Layout,
+        book: &Book,
+        has_change_log: bool,
+    ) -> Result<Self> {
+        let stated_means = &context.config.expected_mean_cents_by_table;
+        let (relation_name, branches) = (&layout.relation.name, layout.list_branches());
+        let names = (branches.iter()).flat_map(|branch| [&branch.name, &branch.table_name]);
+        let names = BTreeSet::from_iter(names);
+        let get_means = |names: &[&String]| {
+            *(names.iter().find_map(|&name| stated_means.get(name)))
+                .unwrap_or(&context.expected_means)
+        };
+        let is_checked = |means| matches!(means, ExpectedMeans::Stated { .. });
+        if let Err(cause) = &layout.branches
+            && is_checked(get_means(&[relation_name]))
+        {
+            bail!(
+                "cannot check the unit of each UNION branch, since {cause:#}; change the view, or if all branches have the right unit, set expected_mean_cents_by_table.{relation_name:?} = {{}}"
+            );
+        }
+        if let Some(name) =
+            (stated_means.keys()).find(|name| !names.contains(name) && *name != relation_name)
+        {
+            bail!(
+                "expected_mean_cents_by_table has {name:?}, expected the table of a UNION branch: {:?}",
+                Vec::from_iter(names)
+            );
+        }
+        let build_mean = |names: &[&String], has_amount| BranchMean {
+            name: names[0].clone(),
+            expected_means: get_means(names),
+            has_amount,
+            sums: Sums::default(),
+        };
+        let branch_means = Vec::from_iter(branches.iter().map(|branch| {
+            let names = [&branch.name, &branch.table_name, relation_name];
+            build_mean(&names, branch.has_amount)
+        }));
+        if !(branch_means.iter()).any(|branch| is_checked(branch.expected_means)) {
+            return Ok(Self::default());
+        }
+        let mut means = Self {
+            branches: branch_means,
+            remainder: Some(build_mean(&[relation_name], Default::default())),
+            assignments: HashMap::with_capacity(book.get_statistics().loan_count),
+        };
+        for (index, branch) in branches.iter().enumerate() {
+            let (statement, advice) = match has_change_log {
+                true => (
+                    format!(
+                        "SELECT {}.open_branch({index})",
+                        context.config.change_log_schema
+                    ),
+                    "",
+                ),
+                false => (
+                    format!(
+                        "DECLARE bulwark_branch NO SCROLL CURSOR FOR {}",
+                        branch.format_query()
+                    ),
+                    "; if a privilege is missing, let the agent's role read its columns, and all others that the views read",
+                ),
+            };
+            (means.read_branch(connection, &statement, index, book).await).with_context(|| {
+                format!(
+                    "cannot check the unit of the loans of {}{advice}",
+                    branch.name
+                )
+            })?;
+        }
+        Ok(means)
+    }
+
+    /// `statement` opens the cursor `bulwark_branch`. A function that returned all rows would first write them to disk.
+    async fn read_branch(
+        &mut self,
+        connection: &Connection,
+        statement: &str,
+        index: usize,
+        book: &Book,
+    ) -> Result<()> {
+        let statements = format!("SET LOCAL cursor_tuple_fraction = 1; {statement}");
+        (connection.run_statements(&statements, SNAPSHOT_TIMEOUT)).await?;
+        let fetch = format!("FETCH {FETCH_ROW_COUNT} FROM bulwark_branch");
+        let mut rows = connection.run_statements(&fetch, SNAPSHOT_TIMEOUT).await?;
+        while !rows.is_empty() {
+            // The connection sends the next request before these rows are added.
+            let add_rows = async {
+                tokio::task::yield_now().await;
+                (rows.iter()).for_each(|row| self.add_row(index, row, 0, book));
+                Ok(())
+            };
+            (rows, ()) = try_join(
+                connection.run_statements(&fetch, SNAPSHOT_TIMEOUT),
+                add_rows,
+            )
+            .await?;
+        }
+        (connection.run_statements("CLOSE bulwark_branch", SNAPSHOT_TIMEOUT)).await?;
+        Ok(())
+    }
+
+    /// Returns whether each read must return the branches' rows of the changed loans.
+    pub fn is_enabled(&self) -> bool {
+        self.remainder.is_some()
+    }
+
+    /// Must precede a change of the loan in `book`.
+    pub fn remove_loan(&mut self, loan_id: &str, book: &Book) {
+        let key = LoanKey::new(loan_id);
+        if let Some(assignments) = self.assignments.remove(&key) {
+            for (index, cents) in book.get_loan_amounts(key).into_iter().enumerate() {
+                add_amount(&mut self.branches, assignments[index], index, cents, -1);
+            }
+        }
+    }
+
+    /// Adds a row of a branch, which has `loan_id` and the amounts from the column `offset`. `book` must have the loan as
+    /// the same snapshot of the database sees it.
+    pub fn add_row(
+        &mut self,
+        branch_index: usize,
+        row: &SimpleQueryRow,
+        offset: usize,
+        book: &Book,
+    ) {
+        let (Some(branch), Some(loan_id)) = (self.branches.get(branch_index), row.get(offset))
+        else {
+            return;
+        };
+        let (key, has_amount) = (LoanKey::new(loan_id), branch.has_amount);
+        let assignments = self.assignments.entry(key).or_default();
+        for (index, cents) in book.get_loan_amounts(key).into_iter().enumerate() {
+            let branch_cents = (row.get(offset + 1 + index))
+                .filter(|_| has_amount[index] && cents > 0)
+                .and_then(|cell| cell.parse::<f64>().ok());
+            let Some(ratio) =
+                (branch_cents.map(|amount| amount / cents as f64)).filter(|ratio| *ratio > 0.0)
+            else {
+                continue;
+            };
+            let candidate = Assignment {
+                branch_index: branch_index as u8,
+                similarity: (1.0 + 254.0 * ratio.min(ratio.recip())) as u8,
+            };
+            let assignment = &mut assignments[index];
+            if (candidate.similarity, assignment.branch_index)
+                > (assignment.similarity, candidate.branch_index)
+            {
+                add_amount(&mut self.branches, *assignment, index, cents, -1);
+                add_amount(&mut self.branches, candidate, index, cents, 1);
+                *assignment = candidate;
+            }
+        }
+    }
+
+    /// The error has no amount of the book.
+    pub fn check_units(&self, book: &Book) -> Result<()> {
+        let mut remaining_sums = book.get_positive_amounts();
+        for branch in &self.branches {
+            branch.check_units(branch.sums)?;
+            for (remaining, (sum, count)) in remaining_sums.iter_mut().zip(branch.sums) {
+                *remaining = (remaining.0 - sum, remaining.1 - count);
+            }
+        }
+        (self.remainder.iter()).try_for_each(|remainder| remainder.check_units(remaining_sums))
+    }
+}
+
+/// Adds `cents` to the column `index` of the assigned branch if `sign` is 1, and subtracts it if `sign` is -1.
+fn add_amount(
+    branches: &mut [BranchMean],
+    assignment: Assignment,
+    index: usize,
+    cents: u64,
+    sign: i128,
+) {
+    if assignment.similarity > 0 {
+        let (sum, count) = &mut branches[usize::from(assignment.branch_index)].sums[index];
+        *sum += sign * i128::from(cents);
+        *count += sign;
+    }
+}
