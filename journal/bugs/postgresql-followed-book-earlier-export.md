@@ -7,8 +7,21 @@ Found by an independent model tester.
 **Cause.** A followed book has no version, so only the age of its `as_of` was tested.
 
 **Fix.** The agent keeps the newest stored `as_of`, also in a file, and uses no book that is over a minute before it. That minute is for bookings that store their own `now()` and commit in another order.
-With a control row for each loan, or totals at snapshots only, the newest `as_of` is that of the last snapshot. An agent that never read the later export cannot know of it.
+An agent that never read the later export cannot know of it.
 
 **Test.** `hidden_debt::followed_book_does_not_return_to_an_earlier_export`. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** At most one synced write a minute. After a restore, or a long transaction that stores its start, the bank is missing until it stores a later `as_of`.
+
+## A control row for each loan
+
+Another independent model tester loaded today's export and then yesterday's, between two snapshots, and the debtor was approved. A funded hold also counted beside its loan until the next snapshot.
+
+**Cause.** With a control row for each loan, or totals at snapshots only, only a snapshot advanced the book's `as_of`.
+
+**Fix.** The cursor's `as_of` is the control relation's after each read. The cursor knows one loan with the least `as_of`, and a read selects the least again if that loan changes or a changed loan has an earlier one. With totals at snapshots only, each read with changes selects it.
+The greatest changed `as_of` was no substitute: it refuses a bank that loads its cards more often than its mortgages. Storing each loan's `as_of` needs no scan, but about 40 bytes a loan and a second copy.
+
+**Tests.** The test above now has all three forms, and `followed_book_has_the_least_stored_as_of_of_its_loans_after_each_change` compares the two times.
+
+**Cost.** Such a read takes a second round trip, and without an index on `as_of` a scan, as does each snapshot. A job that always updates the oldest loans next causes one for each of its transactions.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: the book equals the relation as the cursor's snapshot sees it. A read returns the current
 //! rows of every loan that a transaction outside that snapshot has changed, so it can be repeated.
+//! A stored `as_of` of the cursor is also that of the control relation in that snapshot.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -15,7 +16,9 @@ use super::{
     branch_means::BranchMeans,
     columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_summand, parse_units},
     connection::{Connection, format_settings},
-    control::{Control, ControlQuery, Expiry, parse_milliseconds},
+    control::{
+        Control, ControlQuery, ControlTime, Expiry, parse_milliseconds, parse_oldest_loan_id,
+    },
     copy::build_row,
     hosts::Host,
     loan_query::ReadStrategy,
@@ -47,8 +50,11 @@ pub struct Cursor {
     pub fingerprint: String,
     /// By the index of a table.
     pub reload_causes: Vec<String>,
-    /// Set if every read compares the totals.
-    pub control_query: Option<ControlQuery>,
+    pub control_query: ControlQuery,
+    /// Every read has the whole control record.
+    pub compares_totals: bool,
+    /// If each loan has a stored `as_of`, one that has the least. The book's rises only if this loan changes.
+    pub oldest_loan_id: Option<String>,
     pub strategy: ReadStrategy,
     /// Each read looks up the written `loan_id`s in their tables.
     pub checks_indexes: bool,
@@ -68,6 +74,11 @@ pub struct Changes {
     /// The rows that the `UNION` branches have of the changed loans, each with the index of its branch.
     branch_rows: Vec<(usize, SimpleQueryRow)>,
     control: Option<Control>,
+    /// Set if the read has the control record or its `as_of`.
+    time: Option<ControlTime>,
+    oldest_loan_id: Option<String>,
+    /// The least `as_of` of the changed loans.
+    changed_as_of: Option<Timestamp>,
     started_at: Instant,
 }
 
@@ -113,12 +124,39 @@ impl Changes {
 }
 
 impl Cursor {
-    /// Reads the changes in one round trip. After an error that is not transient, a [`SubtotalMismatch`]
+    /// Reads the changes in one round trip, or in two if they can alter a stored `as_of`. After an error that is not transient, a [`SubtotalMismatch`]
     /// or an [`super::newest_as_of::EarlierAsOf`], the book needs a snapshot.
     pub async fn read_changes(
         &self,
         host: &Host,
         connection: &mut Option<Connection>,
+    ) -> Result<Changes> {
+        let control_text = self.compares_totals.then_some(&*self.control_query.text);
+        let changes = self.run_read(host, connection, control_text).await?;
+        match self.needs_as_of(&changes) {
+            true => (self.run_read(host, connection, Some(&self.control_query.as_of_text))).await,
+            false => Ok(changes),
+        }
+    }
+
+    /// Returns whether `changes` lack the book's stored `as_of`, and can have altered it. Its query can need a scan.
+    fn needs_as_of(&self, changes: &Changes) -> bool {
+        let (Some(as_of), None) = (self.get_stored_as_of(), changes.time) else {
+            return false;
+        };
+        let is_oldest = |row: &SimpleQueryRow| {
+            (self.oldest_loan_id.as_deref()).is_none_or(|id| row.get(1) == Some(id))
+        };
+        changes.rows.iter().any(is_oldest)
+            || (changes.changed_as_of).is_some_and(|changed_as_of| changed_as_of < as_of)
+    }
+
+    /// `control_text` is a query of [`ControlQuery`].
+    async fn run_read(
+        &self,
+        host: &Host,
+        connection: &mut Option<Connection>,
+        control_text: Option<&str>,
     ) -> Result<Changes> {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
@@ -131,8 +169,7 @@ impl Cursor {
             self.checks_indexes,
             self.branch_means.is_enabled(),
             ", NULL".repeat(self.cell_count),
-            (self.control_query.as_ref())
-                .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
+            control_text.map_or(String::new(), |text| format!(" UNION ALL {text}")),
             self.fingerprint_query
         );
         let (started_at, newest_as_of) = (Instant::now(), self.newest_as_of.get_newest());
@@ -145,7 +182,7 @@ impl Cursor {
             "a table, a view, a trigger, the date or the server has changed"
         );
         let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
-        let (mut subtotal, mut branch_rows) = (None, Vec::new());
+        let (mut subtotal, mut as_of_row, mut branch_rows) = (None, None, Vec::new());
         for row in all_rows {
             match row.get(0) {
                 Some("loan") => rows.push(row),
@@ -157,6 +194,7 @@ impl Cursor {
                     bail!("an index lacks a changed loan")
                 }
                 Some("control") => control_rows.push(row),
+                Some("as_of") => as_of_row = Some(row),
                 Some("subtotal") => subtotal = Some(row),
                 Some("snapshot") => snapshot = row.get(1).map(String::from),
                 _ if row.get(1) == Some(NULL_LOAN_ID_SUBJECT) => bail!("a row has a NULL loan_id"),
@@ -168,22 +206,35 @@ impl Cursor {
                 },
             }
         }
+        let control = (self.compares_totals)
+            .then(|| self.control_query.parse_rows(&control_rows))
+            .transpose()?;
+        let time = match (&control, control_text) {
+            (Some(control), _) => Some(control.time),
+            (None, Some(_)) => {
+                let row = (as_of_row.as_ref()).context("control_relation has no rows")?;
+                Some(self.control_query.parse_time(row)?)
+            }
+            (None, None) => None,
+        };
         let changes = Changes {
             snapshot: snapshot.context("the server returned no snapshot")?,
             rows,
             branch_rows,
-            control: (self.control_query.as_ref())
-                .map(|query| query.parse_rows(&control_rows))
-                .transpose()?,
+            control,
+            time,
+            oldest_loan_id: as_of_row.as_ref().and_then(parse_oldest_loan_id),
+            changed_as_of: (subtotal.as_ref())
+                .and_then(|row| parse_milliseconds(row.get(CELL_OFFSET)?)),
             started_at,
         };
-        if let Some(control) = &changes.control {
-            control.build_expiry(started_at, self.max_age)?;
-            check_order(control.as_of, newest_as_of)?;
+        if let Some(time) = time {
+            time.build_expiry(started_at, self.max_age)?;
         }
         // The book's `as_of` is the least of its loans'.
-        if let Some(as_of) =
-            (subtotal.as_ref()).and_then(|row| parse_milliseconds(row.get(CELL_OFFSET)?))
+        for as_of in [time.map(|time| time.as_of), changes.changed_as_of]
+            .into_iter()
+            .flatten()
         {
             check_order(as_of, newest_as_of)?;
         }
@@ -228,8 +279,11 @@ impl Cursor {
         ensure!(!book.is_empty(), "the relation has no rows");
         if let Some(control) = &changes.control {
             control.check_book(book, &self.unusable_amounts)?;
-            let expiry = control.build_expiry(changes.started_at, self.max_age)?;
-            self.expiry = control.has_stored_as_of().then_some(expiry);
+        }
+        if let Some(time) = changes.time {
+            let expiry = time.build_expiry(changes.started_at, self.max_age)?;
+            self.expiry = time.has_stored_as_of().then_some(expiry);
+            self.oldest_loan_id.clone_from(&changes.oldest_loan_id);
         }
         check_units(book, self.expected_means)?;
         self.branch_means.check_units(book)?;

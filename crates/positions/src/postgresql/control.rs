@@ -22,15 +22,24 @@ use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
 pub struct ControlQuery {
     /// Returns `'control'`, the transaction's time and the record, in as many columns as `read_changes` has.
     pub text: String,
+    /// Returns `'as_of'`, the transaction's time, the record's `as_of`, and the `loan_id` of a row that has it, if the
+    /// relation has that column. It has as many columns as `text`.
+    pub as_of_text: String,
     pub relation_name: String,
     /// Set if the relation has a `loan_id`: the record's cells, as aggregates over its rows in `source`.
     pub subtotal_cells: Option<String>,
 }
 
-pub struct Control {
+/// The `as_of` of a control record.
+#[derive(Clone, Copy)]
+pub struct ControlTime {
     pub as_of: Timestamp,
     /// The start of the transaction, by the server's clock.
     read_at: Timestamp,
+}
+
+pub struct Control {
+    pub time: ControlTime,
     row_count: u64,
     totals: UnitSums,
     /// The totals have a joint loan once for each of its rows. Otherwise they may also have it once.
@@ -51,6 +60,11 @@ pub fn format_milliseconds(timestamp: &str) -> String {
 
 pub fn parse_milliseconds(text: &str) -> Option<Timestamp> {
     text.parse().ok().map(Timestamp)
+}
+
+/// Returns the `loan_id` in a row of [`ControlQuery::as_of_text`].
+pub fn parse_oldest_loan_id(row: &SimpleQueryRow) -> Option<String> {
+    row.get(3).map(String::from)
 }
 
 impl ControlQuery {
@@ -89,10 +103,33 @@ impl ControlQuery {
             cells.join(", "),
             &relation.name,
         );
+        // A job that writes its loans in the order of their IDs changes this one last.
+        let (id_cell, order) = match loan_id {
+            Some(_) => (
+                "source.loan_id::text",
+                "ORDER BY source.as_of, source.loan_id DESC",
+            ),
+            None => ("NULL", ""),
+        };
         Ok(Self {
+            as_of_text: format!(
+                "(SELECT 'as_of'::text, {now}, {}, {id_cell}{} FROM {name} AS source {order} LIMIT 1)",
+                format_milliseconds("source.as_of"),
+                ", NULL".repeat(loan_columns.cells.len() - 2)
+            ),
             text: format!("(SELECT 'control'::text, {now}, {cells} FROM {name} AS source LIMIT 2)"),
             relation_name: name.clone(),
             subtotal_cells: loan_id.map(|_| cells),
+        })
+    }
+
+    /// Parses a row of `text` or of `as_of_text`.
+    pub fn parse_time(&self, row: &SimpleQueryRow) -> Result<ControlTime> {
+        Ok(ControlTime {
+            read_at: (row.get(1).and_then(parse_milliseconds))
+                .context("the server's time is invalid")?,
+            as_of: (row.get(2).and_then(parse_milliseconds))
+                .with_context(|| format!("{} has a NULL or invalid as_of", self.relation_name))?,
         })
     }
 
@@ -111,10 +148,7 @@ impl ControlQuery {
                 .with_context(|| describe_cell(AMOUNT_COLUMNS[index]))?;
         }
         Ok(Control {
-            read_at: (row.get(1).and_then(parse_milliseconds))
-                .context("the server's time is invalid")?,
-            as_of: (row.get(2).and_then(parse_milliseconds))
-                .with_context(|| describe_cell("as_of"))?,
+            time: self.parse_time(row)?,
             row_count: (row
                 .get(3)
                 .and_then(|text| parse_cents(text)?.try_into().ok()))
@@ -125,7 +159,7 @@ impl ControlQuery {
     }
 }
 
-impl Control {
+impl ControlTime {
     /// Returns whether `as_of` is not just the server's clock.
     pub fn has_stored_as_of(&self) -> bool {
         self.as_of < self.read_at
@@ -151,7 +185,9 @@ impl Control {
         expiry.check_age()?;
         Ok(expiry)
     }
+}
 
+impl Control {
     pub fn check_book(&self, book: &Book, unusable_amounts: &UnusableAmounts) -> Result<()> {
         let [by_rows, by_loans] = unusable_amounts.get_totals().map(|unusable_totals| {
             let get_cents = |index: usize| {
@@ -161,7 +197,7 @@ impl Control {
                     .div_euclid(UNITS_PER_CENT)
             };
             let record = ControlRecord {
-                as_of: self.as_of,
+                as_of: self.time.as_of,
                 row_count: self.row_count,
                 totals: std::array::from_fn(get_cents),
             };

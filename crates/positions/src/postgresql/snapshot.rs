@@ -21,7 +21,7 @@ use super::{
         Connection, DISABLE_TRANSACTION_TIMEOUT, READ_COMMITTED, SERVER_STATE_QUERY, ServerState,
         format_settings,
     },
-    control::{Expiry, format_milliseconds, parse_milliseconds},
+    control::{Expiry, format_milliseconds, parse_milliseconds, parse_oldest_loan_id},
     copy::copy_book,
     error::{QueryError, is_transient},
     health::{HealthyHost, HostList},
@@ -203,6 +203,14 @@ async fn read_snapshot(
         }
         result => result?,
     };
+    let mut oldest_loan_id = None;
+    if installation.is_some()
+        && control.time.has_stored_as_of()
+        && layout.control_query.subtotal_cells.is_some()
+    {
+        let rows = connection.run_statements(&layout.control_query.as_of_text, SNAPSHOT_TIMEOUT);
+        oldest_loan_id = rows.await?.first().and_then(parse_oldest_loan_id);
+    }
     // The lock does not cover a partition that was attached after it.
     let dependencies = layout.relation.list_dependencies(&connection).await?;
     ensure!(
@@ -215,40 +223,43 @@ async fn read_snapshot(
 
     // Before a standby's replay time replaces `as_of`, which would hide its lead.
     context.future_books.check_book(
-        (control.as_of, book.get_digest()),
-        control.is_postdated(started_at),
+        (control.time.as_of, book.get_digest()),
+        control.time.is_postdated(started_at),
         context.is_dry_run,
     )?;
-    layout.check_copies(control.has_stored_as_of())?;
+    layout.check_copies(control.time.has_stored_as_of())?;
     ensure!(
-        control.has_stored_as_of() || !host.may_be_copy,
+        control.time.has_stored_as_of() || !host.may_be_copy,
         "connection lists unrelated servers, so one can be an outdated copy, but as_of is the current time; store as_of with the loans"
     );
     control.check_book(&book, &unusable_amounts)?;
     check_units(&book, context.expected_means)?;
     branch_means.check_units(&book)?;
     ensure!(
-        control.has_stored_as_of() || !host.server.is_standby || replayed_at.is_some(),
+        control.time.has_stored_as_of() || !host.server.is_standby || replayed_at.is_some(),
         "the standby reports no replayed commit, so its lag is unknown; commit a heartbeat on its primary, or store as_of"
     );
-    let is_lagging = replayed_at.is_some_and(|time| time < control.as_of);
-    control.as_of = control.as_of.min(replayed_at.unwrap_or(control.as_of));
-    check_lag(control.as_of)?;
-    let expiry = control.build_expiry(started_at, context.max_age).map_err(|error| match is_lagging {
+    let is_lagging = replayed_at.is_some_and(|time| time < control.time.as_of);
+    control.time.as_of = control
+        .time
+        .as_of
+        .min(replayed_at.unwrap_or(control.time.as_of));
+    check_lag(control.time.as_of)?;
+    let expiry = control.time.build_expiry(started_at, context.max_age).map_err(|error| match is_lagging {
         true => error.context("as_of is the standby's last commit; also list its primary, or commit a heartbeat there"),
         false => error,
     })?;
     let currency = match installation {
         None => Currency::Dated(
             BookVersion {
-                as_of: control.as_of,
+                as_of: control.time.as_of,
                 digest: book.get_digest(),
                 is_postdated: false,
             },
             expiry,
         ),
         Some((fingerprint_query, fingerprint, reload_causes, strategy, checks_indexes)) => {
-            check_order(control.as_of, newest_as_of)?;
+            check_order(control.time.as_of, newest_as_of)?;
             let compares_totals = layout.has_independent_control
                 && layout.control_query.subtotal_cells.is_none()
                 && !config.compare_totals_at_snapshots_only;
@@ -259,12 +270,14 @@ async fn read_snapshot(
                 fingerprint_query,
                 fingerprint,
                 reload_causes,
-                control_query: compares_totals.then_some(layout.control_query),
+                control_query: layout.control_query,
+                compares_totals,
+                oldest_loan_id,
                 strategy,
                 checks_indexes,
                 unusable_amounts,
                 branch_means,
-                expiry: control.has_stored_as_of().then_some(expiry),
+                expiry: control.time.has_stored_as_of().then_some(expiry),
                 max_age: context.max_age,
                 newest_as_of: context.newest_as_of.clone(),
                 expected_means: context.expected_means,

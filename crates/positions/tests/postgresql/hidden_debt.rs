@@ -381,7 +381,11 @@ fn joint_loan_that_the_view_divides_among_its_holders_is_refused() {
 fn followed_book_does_not_return_to_an_earlier_export() {
     const EARLIER: &str = "give a correction a later as_of";
     let server = Server::start();
-    for has_independent_totals in [true, false] {
+    for (has_independent_totals, settings) in [
+        (true, FOLLOW),
+        (true, "compare_totals_at_snapshots_only = true"),
+        (false, FOLLOW),
+    ] {
         server.reset_book();
         let load_export = |loan_count: u32, age: &str| {
             server.run_sql(&format!(
@@ -396,22 +400,44 @@ fn followed_book_does_not_return_to_an_earlier_export() {
             false => derive_control("loans").replace("now()", "exported_at"),
         });
         load_export(5, "1 day");
-        let source = server.install_and_follow(FOLLOW);
+        let source = server.install_and_follow(settings);
         source.assert_balance(DEBTOR, 5);
         load_export(4, "2 days");
         source.assert_refused(EARLIER);
-        let source = source.restart(&server.get_connection(), FOLLOW);
+        let source = source.restart(&server.get_connection(), settings);
         source.assert_refused(EARLIER);
         load_export(4, "1 hour");
         source.assert_balance(DEBTOR, 4);
         // Two bookings have committed in the reverse order of their starts.
         load_export(6, "1 hour 20 seconds");
         source.assert_balance(DEBTOR, 6);
-        if has_independent_totals {
-            load_export(7, "1 minute");
-            source.assert_balance(DEBTOR, 7);
-            load_export(6, "1 hour");
-            source.assert_refused(EARLIER);
-        }
+        load_export(7, "1 minute");
+        source.assert_balance(DEBTOR, 7);
+        load_export(6, "1 hour");
+        source.assert_refused(EARLIER);
+    }
+}
+
+#[test]
+fn followed_book_has_the_least_stored_as_of_of_its_loans_after_each_change() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD exported_at timestamptz DEFAULT now() - interval '1 hour'; {}",
+        derive_control("loans").replace("now()", "exported_at")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    for statement in [
+        "UPDATE loans SET exported_at = exported_at + '5 min' WHERE id = 3",
+        "UPDATE loans SET exported_at = exported_at + '3 min' WHERE id = 1",
+        "UPDATE loans SET exported_at = exported_at + '4 min' WHERE id = 2",
+        "DELETE FROM loans WHERE id = 1",
+        "UPDATE loans SET exported_at = exported_at - interval '90 s' WHERE id = 3",
+        "UPDATE loans SET exported_at = now() - interval '1 s'",
+    ] {
+        server.run_sql(statement);
+        let as_of = wait_until(|| source.look_up(DEBTOR)).as_of.unwrap();
+        let query = "SELECT floor(extract(epoch FROM min(exported_at)) * 1000) FROM loans";
+        assert_eq!(as_of.0.to_string(), server.run_sql(query), "{statement}");
     }
 }
