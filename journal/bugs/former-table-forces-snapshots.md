@@ -6,10 +6,8 @@
 
 **Cause.** The former table keeps its trigger, and logs keys that the followed table rightly lacks. The agent took a written key without a row as proof of a damaged index. A child table after `NO INHERIT` did the same.
 
-**Fix.** The agent looks up written keys only if no other table has a trigger of the change log. `check-database` names such a table.
+**Fix.** At first the agent looked up no key beside such a table. Now [the log names each row's own table](postgresql-damaged-index.md), so the check stays on.
 
 **Rejected.** Dropping the trigger in `install_triggers()`. Nobody calls that after `NO INHERIT`, and it would lock a table that Bulwark no longer reads.
-
-**Cost.** Until the bank drops that trigger, only the periodic snapshot corrects what a damaged index hides.
 
 **Test.** `write_to_a_former_table_needs_no_snapshot`, which I saw fail without the fix.

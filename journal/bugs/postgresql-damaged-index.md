@@ -4,12 +4,16 @@ KW6, a known limit, from an independent model tester's list.
 
 **How it showed.** An index lacked a loan. A read of its change found no row, so the loan looked deleted until the next snapshot.
 
-**Cause.** The log had the same entry for a row that was written and one that was removed.
+**Cause.** Nothing told a row that the index lacks from one that was removed.
 
-**Fix.** The log tells them apart. A `loan_id` that was written and not removed must be in its table, so each read looks it up there, and a miss causes a snapshot.
+**First fix.** Each read looked up a written `loan_id` in its table. That needed a complete index on `loan_id`, so it missed partial indexes and joined tables, and it had to be turned off beside [a former table](former-table-forces-snapshots.md).
 
-**Test.** `changes::loan_that_a_damaged_index_lacks_counts_at_once`. `changes::periodic_snapshot_corrects_what_a_damaged_index_hides` now has a partial index. Seen to fail with the mirror of 28eb9ef9.
+**Fix.** The trigger logs each written row's table and `ctid`. A read takes the row from that position, and looks it up by every B-tree or hash index that has all columns of a key, with the index's own predicate, operators and collations. A miss causes a snapshot, and the log names the index.
+That replaces the lookup of `loan_id`, the test of its plan, and the search for former tables. The position is a prefix of the logged key, since a new column would stop a subscriber that has the former table.
+An index with only some columns of a key is not checked: one on a branch office would read all its loans for each written row.
 
-**Cost.** One more index lookup for each changed loan. Until `REINDEX`, each change of such a loan is a reload.
+**Tests.** `changes::loan_that_a_damaged_partial_index_lacks_counts_at_once` was the expected failure, and now also runs beside a primary key. `row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once` has five kinds of index, and correct rows that cause no snapshot.
 
-**What remains.** The lookup needs a complete index on `loan_id`, and no entry names an unchanged row of a joined table. Only a scan finds those. A drill still equals a failover: the agent reads the same bytes in both.
+**Cost.** A read with changes plans one query for each such index of each written table or partition. Several writes of one row in a transaction are several entries. Until `REINDEX`, each write past the index is a reload.
+
+**What remains.** SQL cannot name an index, so of two with equal columns and predicates only the planner's choice is checked, which is also the view's. No entry names an unchanged row, and a read gets the same bytes if that row does not exist. Only a scan finds it: `unchanged_row_that_a_damaged_index_lacks_counts_at_once` is the expected failure.

@@ -44,9 +44,6 @@ const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config 
 const TRIGGER_QUERY: &str = "
     SELECT tgrelid, proname::text FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
     WHERE pronamespace = $1::regnamespace AND tgenabled = 'A' AND tgtype = 29 AND tgqual IS NULL AND tgattr = ''";
-const ENABLED_TRIGGER_QUERY: &str = "
-    SELECT tgrelid, proname::text, tgrelid::regclass::text FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-    WHERE pronamespace = $1::regnamespace AND tgenabled <> 'D'";
 const OBJECT_QUERY: &str = "
     SELECT to_regclass($1 || '.loan_changes')::oid,
         ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace($1) ORDER BY oid)";
@@ -199,9 +196,8 @@ impl<'a> ChangeLog<'a> {
         let (schema, (table, keys)) = (self.schema, &self.tables[index]);
         let [mut functions, mut keyed_changes] = [const { String::new() }; 2];
         for (number, key) in (1..).zip(keys) {
-            let changes = format!(
-                "FROM changes WHERE table_index = {index} AND key_number IN ({number}, -1 - {number})"
-            );
+            let changes =
+                format!("FROM changes WHERE table_index = {index} AND key_number = {number}");
             let Some(query) = key.format_loan_query() else {
                 keyed_changes += &format!("\n    UNION ALL\n    SELECT NULL, key {changes}");
                 continue;
@@ -253,23 +249,20 @@ impl<'a> ChangeLog<'a> {
         (functions, keyed_changes)
     }
 
-    /// Returns the SQL condition that the table of the log's entry `written` has no row with its `loan_id`.
-    fn format_missing_row_condition(&self) -> String {
-        let mut cases = String::new();
-        for (index, (table, keys)) in self.tables.iter().enumerate() {
-            for (number, expression) in (1..)
-                .zip(keys)
-                .filter_map(|(number, key)| Some((number, key.get_loan_id()?)))
-            {
-                // With `OFFSET`, the server does not hash the whole table.
-                cases += &format!(
-                    " WHEN (written.table_index, written.key_number) = ({index}, {number}) THEN NOT EXISTS (SELECT FROM {} AS stored WHERE {expression} = written.key::{} OFFSET 0)",
-                    table.quote_name(),
-                    self.layout.columns.loan_id_type
-                );
-            }
-        }
-        format!("CASE WHEN false THEN false{cases} END")
+    /// Returns further rows of a `VALUES` list: for each key, the index of its table and the names of its columns.
+    fn format_key_columns(&self) -> String {
+        let rows = self
+            .tables
+            .iter()
+            .enumerate()
+            .flat_map(|(index, (_, keys))| {
+                keys.iter().map(move |key| {
+                    let names =
+                        Vec::from_iter(key.column_names.iter().map(|name| escape_literal(name)));
+                    format!(", ({index}, ARRAY[{}])", names.join(", "))
+                })
+            });
+        String::from_iter(BTreeSet::from_iter(rows))
     }
 
     /// Returns the statements of the functions `open_branch` and `read_branches`.
@@ -354,11 +347,7 @@ impl<'a> ChangeLog<'a> {
                 ("table_names", &Vec::from_iter(table_names).join(", ")),
                 ("table_functions", &table_functions),
                 ("keyed_changes", &keyed_changes),
-                ("is_row_missing", &self.format_missing_row_condition()),
-                (
-                    "is_row_missing_literal",
-                    &escape_literal(&self.format_missing_row_condition()),
-                ),
+                ("key_columns", &self.format_key_columns()),
                 ("has_null_loan_id", &format_null_id_condition(layout)),
                 (
                     "query_for_each_loan",
@@ -398,19 +387,6 @@ impl<'a> ChangeLog<'a> {
             let index = (self.tables.iter()).position(|(root, _)| root.oid == table.root_oid)?;
             Some((table, format!("record_change_{index}")))
         }))
-    }
-
-    /// Returns the tables that have kept a trigger from before a renaming or `NO INHERIT`. They log
-    /// keys that the followed table rightly lacks, so a missing row then proves no damaged index.
-    pub async fn list_former_tables(&self, connection: &Connection) -> Result<BTreeSet<String>> {
-        let expected_triggers = HashSet::<(u32, String)>::from_iter(
-            (self.list_expected_triggers().into_iter()).map(|(table, name)| (table.oid, name)),
-        );
-        let rows = (connection.query_rows(ENABLED_TRIGGER_QUERY, &[self.schema])).await?;
-        Ok((rows.iter())
-            .filter(|row| !expected_triggers.contains(&(row.get(0), row.get(1))))
-            .map(|row| row.get(2))
-            .collect())
     }
 
     /// Fails unless the change log is installed and complete. Returns the query for the fingerprint

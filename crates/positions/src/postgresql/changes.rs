@@ -56,8 +56,6 @@ pub struct Cursor {
     /// If each loan has a stored `as_of`, one that has the least. The book's rises only if this loan changes.
     pub oldest_loan_id: Option<String>,
     pub strategy: ReadStrategy,
-    /// Each read looks up the written `loan_id`s in their tables.
-    pub checks_indexes: bool,
     pub unusable_amounts: UnusableAmounts,
     pub branch_means: BranchMeans,
     /// Set if `as_of` is stored.
@@ -161,12 +159,11 @@ impl Cursor {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
-             SELECT * FROM {}.read_changes({}, {}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+             SELECT * FROM {}.read_changes({}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
             self.strategy as u8,
-            self.checks_indexes,
             self.branch_means.is_enabled(),
             ", NULL".repeat(self.cell_count),
             control_text.map_or(String::new(), |text| format!(" UNION ALL {text}")),
@@ -188,10 +185,12 @@ impl Cursor {
                 Some("loan") => rows.push(row),
                 Some("branch") => branch_rows.push((row.get(1).unwrap_or_default().parse()?, row)),
                 Some("damaged") => {
+                    let index = row.get(1).unwrap_or_default();
                     tracing::error!(
-                        "an index lacks a changed loan; find it with amcheck, and run REINDEX"
+                        index,
+                        "an index lacks a written row; run REINDEX, and check the others with amcheck"
                     );
-                    bail!("an index lacks a changed loan")
+                    bail!("the index {index} lacks a written row")
                 }
                 Some("control") => control_rows.push(row),
                 Some("as_of") => as_of_row = Some(row),

@@ -31,11 +31,6 @@ struct Join {
 }
 
 impl Key {
-    /// Returns the expression of the changed row that is the `loan_id`, unless joins lead to it.
-    pub fn get_loan_id(&self) -> Option<&str> {
-        self.joins.is_empty().then(|| &*self.expressions[0])
-    }
-
     /// Returns the SQL of the text that a trigger logs. It is NULL only for a NULL `loan_id`.
     pub fn format_logged_value(&self) -> String {
         let texts = self

@@ -348,11 +348,11 @@ impl Mirror {
                     read_number = number;
                     book = self.compare_books(book, host, relation_name).await;
                 }
-                let connection = self
-                    .upstream
-                    .take()
-                    .filter(|upstream| upstream.host == host)
-                    .and_then(|upstream| upstream.connection);
+                let mut former = self.upstream.take();
+                let connection = (former.as_mut().filter(|upstream| upstream.host == host))
+                    .and_then(|upstream| upstream.connection.take());
+                // A cursor can have an entry for each loan.
+                spawn_blocking(|| drop(former));
                 self.upstream = Some(Upstream {
                     host,
                     cursor,

@@ -156,17 +156,11 @@ async fn read_snapshot(
                 if strategy == ReadStrategy::AllLoans {
                     notes.push("the server cannot look up one loan by indexes alone, so after a change every check waits for a scan; index loan_id and both sides of each join, and run the SQL of `bulwark book print-sql` again".into());
                 }
-                let query = format!("SELECT {}.has_loan_id_indexes()", config.change_log_schema);
-                let former_tables = change_log.list_former_tables(&connection).await?;
-                let checks_indexes = former_tables.is_empty()
-                    && connection.query_row(&query).await?.get(0) == Some("t");
-                notes.extend(former_tables.iter().map(|table| format!("{table} has a trigger of the change log that the relation does not need, so only a snapshot corrects what a damaged index hides; drop that trigger")));
                 installation = Some((
                     fingerprint_query,
                     fingerprint,
                     change_log.list_reload_causes(),
                     strategy,
-                    checks_indexes,
                 ));
             }
         }
@@ -258,7 +252,7 @@ async fn read_snapshot(
             },
             expiry,
         ),
-        Some((fingerprint_query, fingerprint, reload_causes, strategy, checks_indexes)) => {
+        Some((fingerprint_query, fingerprint, reload_causes, strategy)) => {
             check_order(control.time.as_of, newest_as_of)?;
             let compares_totals = layout.has_independent_control
                 && layout.control_query.subtotal_cells.is_none()
@@ -274,7 +268,6 @@ async fn read_snapshot(
                 compares_totals,
                 oldest_loan_id,
                 strategy,
-                checks_indexes,
                 unusable_amounts,
                 branch_means,
                 expiry: control.time.has_stored_as_of().then_some(expiry),

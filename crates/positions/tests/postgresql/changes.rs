@@ -296,40 +296,101 @@ fn loan_that_a_damaged_index_lacks_counts_at_once() {
     }
 }
 
-/// The limit in docs/banks/postgresql.md: only a scan could find the rows that a partial index rightly lacks.
-#[test]
-fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
-    let server = Server::start();
+/// Returns a server whose loans have their balances in the table `entries`, which has `index`.
+fn start_joined_server(index: &str) -> Server {
+    let server = start_logging_server();
     server.run_sql(&format!(
-        "ALTER TABLE loans DROP CONSTRAINT loans_pkey; CREATE INDEX open_loans ON loans (id) WHERE balance > 0; {}",
-        define_views("loans WHERE balance > 0")
+        "CREATE EXTENSION citext;
+         CREATE TABLE entries AS SELECT id AS loan, balance AS amount, 'a'::citext AS kind, '1' AS code FROM loans;
+         CREATE INDEX by_loan ON entries {index}; {}",
+        define_views(
+            "(SELECT id, borrower, (SELECT sum(amount) FROM entries WHERE loan = id AND amount > 0 AND kind = 'A') AS balance, payment FROM loans) l"
+        )
     ));
-    let source = server.install_and_follow("snapshot_interval_seconds = 1");
-    source.assert_balance(APPLICANT, 0);
-    assert_eq!(server.run_sql("SELECT bulwark.has_loan_id_indexes()"), "f");
-    let cursor = server.run_sql("SELECT pg_current_snapshot()");
-    write_past_index(&server, "open_loans", NEW_LOAN);
-    let query = format!(
-        "SELECT subject, cell_0 FROM bulwark.read_changes('{cursor}', 0, false) WHERE kind = 'loan'"
-    );
-    assert_eq!(server.run_sql(&query), "4|");
-    source.wait_for_balance(APPLICANT, NEW_DEBT);
+    server
 }
 
 #[test]
-#[should_panic(expected = "KW6: a damaged index has hidden a loan")]
-fn loan_that_a_damaged_partial_index_lacks_counts_at_once() {
-    let server = Server::start();
-    server.run_sql(&format!(
-        "ALTER TABLE loans DROP CONSTRAINT loans_pkey; CREATE INDEX open_loans ON loans (id) WHERE balance > 0; {}",
-        define_views("loans WHERE balance > 0")
-    ));
+fn row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once() {
+    for index in [
+        "(loan)",
+        "USING hash (loan)",
+        "(loan) WHERE amount > 0",
+        "(kind, loan DESC) INCLUDE (amount)",
+        "(loan, code COLLATE \"C\" text_pattern_ops, (code::int)) WHERE amount > 0",
+    ] {
+        let server = start_joined_server(index);
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(CUSTOMER, 500);
+        let snapshot_count = count_snapshots(&server);
+        // No index needs a row with a NULL or outside its predicate.
+        server.run_sql("INSERT INTO entries VALUES (3, 1, 'A', '1'), (3, 0, 'a', 'x'), (NULL, 5, 'a', '1'), (3, 7, NULL, NULL)");
+        source.assert_balance(CUSTOMER, 501);
+        assert_eq!(count_snapshots(&server), snapshot_count, "{index}");
+        write_past_index(
+            &server,
+            "by_loan",
+            "INSERT INTO entries VALUES (3, 20, 'a', '1')",
+        );
+        source.assert_balance(CUSTOMER, 521);
+    }
+}
+
+/// Returns a server with two entries of [`NEW_LOAN`], of which the index lacks that of 700.
+fn start_server_with_damaged_index() -> Server {
+    let server = start_joined_server("(loan)");
+    write_past_index(
+        &server,
+        "by_loan",
+        "INSERT INTO entries VALUES (4, 700, 'a', '1')",
+    );
+    server.run_sql("INSERT INTO entries VALUES (4, 1, 'a', '1')");
+    server
+}
+
+#[test]
+#[should_panic(expected = "KW6: a damaged index has hidden an unchanged row")]
+fn unchanged_row_that_a_damaged_index_lacks_counts_at_once() {
+    let server = start_server_with_damaged_index();
     let source = server.install_and_follow(FOLLOW);
     source.assert_balance(APPLICANT, 0);
-    write_past_index(&server, "open_loans", NEW_LOAN);
+    server.run_sql(NEW_LOAN);
     let balance = wait_until(|| source.read_balance(APPLICANT));
-    assert_ne!(balance, 0, "KW6: a damaged index has hidden a loan");
-    assert_eq!(balance, NEW_DEBT);
+    assert_ne!(
+        balance, 1,
+        "KW6: a damaged index has hidden an unchanged row"
+    );
+    assert_eq!(balance, 701);
+}
+
+#[test]
+fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
+    let server = start_server_with_damaged_index();
+    let source = server.install_and_follow("snapshot_interval_seconds = 1");
+    source.assert_balance(APPLICANT, 0);
+    let cursor = server.run_sql("SELECT pg_current_snapshot()");
+    server.run_sql(NEW_LOAN);
+    let query = format!(
+        "SELECT kind, cell_1 FROM bulwark.read_changes('{cursor}') WHERE kind <> 'subtotal'"
+    );
+    assert_eq!(server.run_sql(&query), "loan|1");
+    source.wait_for_balance(APPLICANT, 701);
+}
+
+#[test]
+fn loan_that_a_damaged_partial_index_lacks_counts_at_once() {
+    let server = Server::start();
+    for statement in ["SELECT", "ALTER TABLE loans DROP CONSTRAINT loans_pkey"] {
+        server.reset_book();
+        server.run_sql(&format!(
+            "{statement}; CREATE INDEX open_loans ON loans (id) WHERE balance > 0; {}",
+            define_views("loans WHERE balance > 0")
+        ));
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(APPLICANT, 0);
+        write_past_index(&server, "open_loans", NEW_LOAN);
+        source.assert_balance(APPLICANT, NEW_DEBT);
+    }
 }
 
 #[test]

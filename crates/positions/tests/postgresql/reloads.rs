@@ -251,9 +251,7 @@ fn write_to_a_former_table_needs_no_snapshot() {
         server.run_sql(&NEW_LOAN.replace("loans", "former"));
         source.assert_balance(APPLICANT, 0);
         assert_eq!(count_snapshots(&server), snapshot_count);
-        assert_contains(
-            &server.check_database(FOLLOW).unwrap(),
-            "former has a trigger of the change log",
-        );
+        server.run_sql(NEW_LOAN);
+        source.assert_balance(APPLICANT, NEW_DEBT);
     }
 }

@@ -25,7 +25,8 @@ BEGIN
     END LOOP;
 END $bulwark$;
 
--- A key names a changed row: by the table's key n, with key_number n if the row has it now, and else with -1 - n.
+-- key has the row's value of its table's key key_number, after a space. If the row has that value now, key starts with
+-- its table's OID and its ctid. Subscribers have this table too, so its columns never change.
 -- With key_number 0 any loan may have changed, and with -1 a row without a loan_id has.
 -- Agents take a snapshot after this script. By the primary key, a logical replica finds each pruned row without a scan.
 DROP TABLE IF EXISTS {schema}.loan_changes;
@@ -60,10 +61,11 @@ LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp A
 BEGIN
     RETURN QUERY
     WITH changes AS MATERIALIZED (
-        SELECT table_index, key_number, key COLLATE "default" FROM {schema}.loan_changes
+        SELECT table_index, key_number, substr(key, strpos(key, ' ') + 1) COLLATE "default" AS key FROM {schema}.loan_changes
         WHERE transaction_id >= pg_snapshot_xmax($1) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
         UNION ALL
-        SELECT table_index, key_number, key COLLATE "default" FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))
+        SELECT table_index, key_number, substr(key, strpos(key, ' ') + 1) COLLATE "default" FROM {schema}.loan_changes
+        WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))
         LIMIT {max_read_change_count})
     SELECT -1, NULL::text FROM changes
     HAVING count(*) = {max_read_change_count} OR pg_snapshot_xmax($1) > pg_snapshot_xmax(pg_current_snapshot())
@@ -77,33 +79,52 @@ BEGIN
     SELECT CASE key_number WHEN 0 THEN table_index ELSE -2 END, NULL FROM changes WHERE key_number IN (0, -1){keyed_changes};
 END $bulwark$;
 
--- The index of a table that lacks a loan_id which a transaction outside the snapshot $1 has written, and none has removed.
--- Only a damaged index causes that, through which the loan would look deleted.
-CREATE OR REPLACE FUNCTION {schema}.find_damaged_table(pg_snapshot) RETURNS int
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $bulwark$
-#variable_conflict use_column
-BEGIN
-    RETURN (SELECT min(table_index) FROM (
-        SELECT table_index, greatest(key_number, -1 - key_number) AS key_number, key COLLATE "default" FROM (
-            SELECT * FROM {schema}.loan_changes
-            WHERE transaction_id >= pg_snapshot_xmax($1) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
-            UNION ALL
-            SELECT * FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))) AS changes
-        GROUP BY 1, 2, 3 HAVING min(key_number) > 0 OFFSET 0) AS written
-    WHERE {is_row_missing});
-END $bulwark$;
-
--- Whether indexes serve the lookups of that function. A partial index of the view's rows does not.
-CREATE OR REPLACE FUNCTION {schema}.has_loan_id_indexes() RETURNS bool
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $bulwark$
+-- An index that has all columns of one of its table's keys, and lacks a row that a transaction outside the snapshot $1 has
+-- written. The row is read by its position, and then looked up. Through a damaged index it would look deleted.
+CREATE OR REPLACE FUNCTION {schema}.find_damaged_index(pg_snapshot) RETURNS text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $bulwark$
 DECLARE
-    explanation json;
+    checked record;
+    is_damaged bool;
 BEGIN
-    EXECUTE 'EXPLAIN (FORMAT JSON) SELECT FROM json_to_recordset((SELECT NULL::json)) AS written (table_index int, key_number int, key text) WHERE '
-        || {is_row_missing_literal} INTO explanation;
-    RETURN NOT explanation::jsonb @? 'strict $.** ? (exists(@."Relation Name") && !exists(@."Index Cond") && !exists(@."Recheck Cond"))';
-EXCEPTION WHEN OTHERS THEN
-    RETURN false;
+    FOR checked IN
+        SELECT indexrelid::regclass::text AS name, row_ids, format(
+            'WITH "bulwark rows" AS MATERIALIZED (SELECT ctid, %3$s FROM ONLY %1$s WHERE ctid = ANY ($1) AND coalesce(%2$s, false)) '
+            'SELECT EXISTS (SELECT ctid FROM "bulwark rows" WHERE num_nulls(%4$s) = 0 EXCEPT '
+            'SELECT found.ctid FROM (SELECT DISTINCT %4$s FROM "bulwark rows") AS "bulwark row", '
+            'LATERAL (SELECT ctid FROM ONLY %1$s WHERE (%2$s) AND %5$s OFFSET 0) AS found)',
+            indrelid::regclass, coalesce(pg_get_expr(indpred, indrelid), 'true'), definitions, names, conditions) AS query
+        FROM (
+            SELECT table_index, split_part(key, ':', 1)::oid AS row_table,
+                array_agg(DISTINCT split_part(split_part(key, ' ', 1), ':', 2)::tid) AS row_ids FROM (
+                SELECT * FROM {schema}.loan_changes
+                WHERE transaction_id >= pg_snapshot_xmax($1) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
+                UNION ALL
+                SELECT * FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))) AS changes
+            WHERE key_number > 0 AND NOT starts_with(key, ' ') GROUP BY 1, 2) AS written
+        JOIN pg_index ON indrelid = row_table AND indisvalid,
+        LATERAL (
+            SELECT count(expression) AS column_count, string_agg(format('%s AS value_%s', expression, number), ', ') AS definitions,
+                string_agg('value_' || number, ', ') AS names,
+                string_agg(format('%s OPERATOR(%s.%s) "bulwark row".value_%s', expression, oprnamespace::regnamespace, oprname, number), ' AND ') AS conditions
+            FROM generate_series(0, indnkeyatts - 1) AS number
+            JOIN pg_opclass ON pg_opclass.oid = indclass[number] JOIN pg_am ON pg_am.oid = opcmethod
+            JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+                AND (amname, amopstrategy) IN (('btree', 3), ('hash', 1))
+            JOIN pg_operator ON pg_operator.oid = amopopr,
+            LATERAL (SELECT '(' || pg_get_indexdef(indexrelid, number + 1, false) || ')'
+                || coalesce(' COLLATE ' || nullif(indcollation[number], 0)::regcollation, '')) AS index_column (expression)
+        ) AS index_columns
+        WHERE column_count = indnkeyatts AND has_table_privilege(indrelid, 'SELECT') AND NOT row_security_active(indrelid) AND EXISTS (
+            SELECT FROM (VALUES (-1, '{}'::text[]){key_columns}) AS keys (table_index, column_names)
+            WHERE keys.table_index = written.table_index AND column_names <@ ARRAY(
+                SELECT quote_ident(attname) COLLATE "default" FROM pg_attribute WHERE attrelid = indrelid AND attnum > 0
+                    AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR strpos(indexprs, ':varattno ' || attnum || ' ') > 0)))
+    LOOP
+        EXECUTE checked.query INTO is_damaged USING checked.row_ids;
+        IF is_damaged THEN RETURN checked.name; END IF;
+    END LOOP;
+    RETURN NULL;
 END $bulwark$;
 
 -- The query of read_changes through the views' own text, in which each joined table has only the rows of one loan.
@@ -127,9 +148,8 @@ EXCEPTION WHEN OTHERS THEN
 END $bulwark$;
 
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
--- $2 selects one of three queries with the same result. With $3, a damaged index needs a snapshot too.
--- With $4, it also returns each UNION branch's rows of those loans.
-CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT true, bool DEFAULT false)
+-- $2 selects one of three queries with the same result. With $3, it also returns each UNION branch's rows of those loans.
+CREATE FUNCTION {schema}.read_changes(pg_snapshot, int DEFAULT 0, bool DEFAULT false)
 RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
@@ -147,17 +167,15 @@ BEGIN
         subject := reloaded_table;
         RETURN NEXT;
     ELSIF loan_ids IS NOT NULL THEN
-        IF $3 THEN
-            kind := 'damaged';
-            subject := {schema}.find_damaged_table($1);
-            IF subject IS NOT NULL THEN RETURN NEXT; END IF;
-        END IF;
+        kind := 'damaged';
+        subject := {schema}.find_damaged_index($1);
+        IF subject IS NOT NULL THEN RETURN NEXT; END IF;
         CASE $2
             WHEN 0 THEN RETURN QUERY {query_for_each_loan};
             WHEN 1 THEN RETURN QUERY {query_for_all_loans};
             WHEN 2 THEN RETURN QUERY SELECT {array_elements} FROM {schema}.read_inlined(loan_ids) AS cells;
         END CASE;
-        IF $4 THEN
+        IF $3 THEN
             RETURN QUERY SELECT 'branch', branch_index::text, branch_loan, amount_1, amount_2, amount_3{null_holders}
             FROM {schema}.read_branches(loan_ids, $2);
         END IF;
@@ -241,12 +259,12 @@ $bulwark$;
 INSERT INTO {schema}.change_log_state (definition) VALUES ({definition})
 ON CONFLICT (id) DO UPDATE SET definition = excluded.definition;
 REVOKE ALL ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.open_branch, {schema}.read_branches,
+    {schema}.find_damaged_index, {schema}.open_branch, {schema}.read_branches,
     {schema}.prune_changes FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT SELECT ON {schema}.change_log_state TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.list_changed_loans, {schema}.read_inlined, {schema}.estimate_inlined_read,
-    {schema}.find_damaged_table, {schema}.has_loan_id_indexes, {schema}.open_branch, {schema}.read_branches,
+    {schema}.find_damaged_index, {schema}.open_branch, {schema}.read_branches,
     {schema}.prune_changes, {schema}.get_fingerprint TO {role};
 GRANT EXECUTE ON FUNCTION {schema}.read_changes TO PUBLIC;
 COMMIT;

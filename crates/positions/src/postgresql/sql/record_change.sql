@@ -10,6 +10,7 @@ DECLARE
     is_replica bool := false;
     old_keys text[];
     new_keys text[];
+    new_position text;
 BEGIN
     IF change_count < 0 THEN RETURN NULL; END IF;
     -- No agent follows or prunes a logical replica, so each transaction there replaces the session's previous entry.
@@ -31,6 +32,7 @@ BEGIN
             SELECT ARRAY[{keys}]::text[] INTO old_keys FROM (SELECT {old_columns}) AS changed_row WHERE {table_name}::regclass IS NOT NULL;
         END IF;
         IF TG_OP <> 'DELETE' THEN
+            new_position := TG_RELID || ':' || NEW.ctid;
             SELECT ARRAY[{keys}]::text[] INTO new_keys FROM (SELECT {new_columns}) AS changed_row WHERE {table_name}::regclass IS NOT NULL;
         END IF;
         needs_snapshot := needs_snapshot OR octet_length(array_to_string(old_keys || new_keys, '')) > {max_key_byte_count};
@@ -41,10 +43,10 @@ BEGIN
         INSERT INTO {schema}.loan_changes VALUES (pg_current_xact_id(), {table_index}, 0, gen_random_uuid());
     ELSE
         INSERT INTO {schema}.loan_changes
-        SELECT pg_current_xact_id(), {table_index}, CASE WHEN key IS NULL THEN -1 ELSE key_number END, coalesce(key, '')
+        SELECT pg_current_xact_id(), {table_index}, CASE WHEN key IS NULL THEN -1 ELSE number END, coalesce(row_position || ' ' || key, '')
         FROM unnest(old_keys, new_keys) WITH ORDINALITY AS pairs (old_key, new_key, number), LATERAL (VALUES
-            (old_key, -1 - number, TG_OP = 'DELETE' OR (TG_OP = 'UPDATE' AND old_key IS DISTINCT FROM new_key)),
-            (new_key, number, TG_OP <> 'DELETE')) AS keys (key, key_number, is_logged)
+            (old_key, '', TG_OP = 'DELETE' OR (TG_OP = 'UPDATE' AND old_key IS DISTINCT FROM new_key)),
+            (new_key, new_position, TG_OP <> 'DELETE')) AS keys (key, row_position, is_logged)
         WHERE is_logged
         ON CONFLICT DO NOTHING;
     END IF;
