@@ -299,6 +299,28 @@ def test_joint_hold_counts_for_each_applicant_until_it_is_deleted(
         lender.client.delete_hold("..")
 
 
+def test_deletion_whose_response_is_lost_leaves_the_next_hold(
+    bank: Bank, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hold = HoldRequest(id=generate_id(), ttl_seconds=600)
+    request = {"borrower_id": generate_id(), "application": NEW_MORTGAGE, "hold": hold}
+    send_request = httpx.Client.send
+
+    def lose_response(client: httpx.Client, sent: httpx.Request, **options: Any) -> Any:
+        response = send_request(client, sent, **options)
+        if sent.method != "DELETE":
+            return response
+        monkeypatch.undo()
+        assert run_request(bank, **request).verdict == APPROVED
+        raise httpx.ReadError("the gateway has closed the connection")
+
+    assert run_request(bank, **request).verdict == APPROVED
+    monkeypatch.setattr(httpx.Client, "send", lose_response)
+    bank.client.delete_hold(hold.id)
+    assert bank.client.find_hold(hold.id) is not None
+    bank.client.delete_hold(hold.id)
+
+
 def test_delayed_copy_of_a_deletion_leaves_the_next_hold(
     bank: Bank, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -278,7 +278,10 @@ class Client:
     def _change_hold(
         self, hold_id: str, method: str, suffix: str, parameters: dict[str, Any], **arguments: Any
     ) -> dict[str, Any]:
-        """Names the hold's revision, so that a copy that outlasts this call changes nothing."""
+        """Names the hold's revision, so that a copy that outlasts this call changes nothing.
+
+        It takes a newer revision only after a definite refusal, so it changes at most one hold.
+        """
         path = _get_hold_path(hold_id) + suffix
         for _ in range(self._max_attempt_count):
             hold = self.find_hold(hold_id)
@@ -291,9 +294,20 @@ class Client:
             except ApiError as error:
                 if error.code != "hold_changed":
                     raise
+            except OutcomeUnknownError as error:
+                cause = error.__cause__
+                is_changed = isinstance(cause, ApiError) and cause.code == "hold_changed"
+                if not (method == "DELETE" and is_changed and hold and self._is_replaced(hold)):
+                    raise
+                return {}
         raise OutcomeUnknownError(
             f"{method} {path} has an unknown outcome: the hold keeps changing"
         )
+
+    def _is_replaced(self, hold: Hold) -> bool:
+        """Returns whether every claim of `hold` has ended."""
+        current = self.find_hold(hold.id)
+        return current is None or set(current.job_ids).isdisjoint(hold.job_ids)
 
     def _request(
         self, method: str, path: str, *, wait_seconds: float = 0, **arguments: Any
@@ -346,7 +360,7 @@ class Client:
                         raise OutcomeLostError(refusal.status, _parse_problem(response))
                     # Only a conflict shows that an earlier attempt can no longer be saved.
                     is_final_read = method == "GET" and refusal.status != 429
-                    if is_final_read or refusal.code in ("idempotency_conflict", "hold_changed"):
+                    if is_final_read or refusal.code == "idempotency_conflict":
                         raise refusal
             if refusal is not None and (method == "GET" or not may_have_effect):
                 raise refusal
