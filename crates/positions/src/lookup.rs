@@ -3,9 +3,32 @@
 //! Invariant: all answers of one lookup are from one book, so a funded loan is never reported as booked
 //! beside a position that lacks it.
 
+use std::borrow::Cow;
+
 use bulwark_types::{book::BookVersion, borrower_id::BorrowerId, time::Timestamp};
 
 use crate::{Book, Position};
+
+/// The labels of the encodings in which a CSV book can have a `loan_id` that is not UTF-8.
+const LEGACY_ENCODINGS: &str = "windows-1250 windows-1251 windows-1252 windows-1253 windows-1254 windows-1255 windows-1256 \
+    windows-1257 windows-874 iso-8859-2 iso-8859-15 shift_jis gbk big5 euc-kr";
+
+/// Iterates over the texts that a book can have for `loan_id`. A CSV book trims any whitespace, and escapes the
+/// bytes of an ID that is not UTF-8.
+fn list_loan_id_spellings(loan_id: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let labels = if loan_id.is_ascii() {
+        ""
+    } else {
+        LEGACY_ENCODINGS
+    };
+    let encoded_ids = labels.split_whitespace().filter_map(|label| {
+        let (bytes, _, has_errors) =
+            encoding_rs::Encoding::for_label(label.as_bytes())?.encode(loan_id);
+        (!has_errors).then(|| bytes.escape_ascii().to_string().into())
+    });
+    let trimmed_id = Some(loan_id.trim()).filter(|&id| id != loan_id);
+    (std::iter::once(loan_id).chain(trimmed_id).map(Cow::from)).chain(encoded_ids)
+}
 
 /// The questions of some checks.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +74,8 @@ impl LookupRequest<'_> {
         let as_of = version.map(|version| version.as_of).or(followed_as_of);
         let is_booked = |loan: &FundedLoan| {
             as_of.is_none_or(|as_of| as_of >= loan.funded_at)
-                && book.has_loan_with_balance(loan.loan_id, loan.borrower_ids)
+                && list_loan_id_spellings(loan.loan_id)
+                    .any(|id| book.has_loan_with_balance(&id, loan.borrower_ids))
         };
         Lookup {
             positions: Vec::from_iter(

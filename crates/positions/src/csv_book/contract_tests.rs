@@ -276,6 +276,20 @@ fn loan_ids_in_another_encoding_stay_distinct() {
 }
 
 #[test]
+fn funded_loan_is_found_in_any_encoding_and_with_any_padding() {
+    for (encoding, loan_id, other_id) in [
+        (encoding_rs::WINDOWS_1252, "Ä1", "Ö1"),
+        (encoding_rs::UTF_8, "L-1\u{3000}\u{a0}", "L-2\u{3000}"),
+        (encoding_rs::SHIFT_JIS, "融資1", "住宅1"),
+    ] {
+        let text = build_text("", &format!("{loan_id},b-1,987,0,1"));
+        let book = parse_file(&encoding.encode(&text).0, "", SCHEME, 0).unwrap();
+        let (_, is_booked) = read_book(&book, &["b-1"], &[(loan_id, 0), (other_id, 0)]);
+        assert_eq!(is_booked, [true, false], "{loan_id}");
+    }
+}
+
+#[test]
 fn unreadable_id_names_its_loan_unless_the_consortium_admits_its_balance() {
     for (cells, column) in [
         (",987,0,1,", "borrower_id"),
