@@ -50,6 +50,10 @@ impl Contributor {
         let format_path = data_directory.join("query-budget/former-format");
         let former_format =
             open_former_format(&format_path, is_upgrade.then_some(&topology.settings));
+        let first_format = open_former_format(
+            &data_directory.join("first-id-format"),
+            Some(&topology.settings),
+        );
         let fingerprint =
             (context.root_secret.borrow()).derive_bytes("bulwark v1 journal fingerprint", &[]);
         let settings = Settings {
@@ -73,6 +77,7 @@ impl Contributor {
                 context.network.get_records().subscribe(),
             )?,
             core: bulwark_contributor::Contributor::new(id.bank, former_format)
+                .with_first_format(first_format)
                 .with_grid_multiplier(config.query_budget.grid_multiplier),
         })
     }

@@ -68,6 +68,8 @@ pub struct Contributor {
     bank: BankId,
     /// `None` unless an earlier release has counted queries under a declared ID format.
     pub former_format: Option<FormerFormat>,
+    /// The declared ID format at the agent's first start after release 28eb9ef9.
+    first_format: Option<FormerFormat>,
     /// Connects the requests with the tasks that reach the bank's other agents and the shards' registers.
     pub signals: SiblingSignals,
     /// For the heartbeats.
@@ -88,6 +90,7 @@ impl Contributor {
         Self {
             bank,
             former_format,
+            first_format: None,
             signals: SiblingSignals::default(),
             delay_meter: DelayMeter::default(),
             metrics: ContributionMetrics::register(),
@@ -97,6 +100,14 @@ impl Contributor {
             sealer: KeyCache::default(),
             inputs: Mutex::default(),
             refused_budgets: RefusedBudgets::default(),
+        }
+    }
+
+    /// Sets the ID format under which release 28eb9ef9 can have counted queries.
+    pub fn with_first_format(self, first_format: Option<FormerFormat>) -> Self {
+        Self {
+            first_format,
+            ..self
         }
     }
 

@@ -1,6 +1,6 @@
-//! The declaration of IDs under which release b509b2b counted this agent's queries.
+//! The declaration of IDs under which an earlier release counted this agent's queries.
 //!
-//! Its buckets have no record under a reduced key. After a change of the declaration, they are found
+//! The buckets of b509b2b have no record under a reduced key. After a change of the declaration, they are found
 //! by listing the texts that the former one allows for an ID.
 
 use bulwark_types::{
@@ -29,6 +29,15 @@ impl FormerFormat {
         }
     }
 
+    /// Returns the former schemes, unless they equal `schemes` or are a pattern without a conversion.
+    pub fn get_changed_schemes(&self, schemes: &IdSchemes) -> Option<&IdSchemes> {
+        let former_schemes = match self {
+            Self::Pattern(format) => format.get_schemes().ok(),
+            Self::Schemes(schemes) => Some(schemes),
+        };
+        former_schemes.filter(|&former| former != schemes)
+    }
+
     /// Lists the key texts under which b509b2b may have counted `borrower_id`. Under unchanged
     /// `schemes`, these are its other spellings, such as the padded ones.
     pub fn list_former_keys(
@@ -37,13 +46,9 @@ impl FormerFormat {
         reduced_text: &str,
         schemes: &IdSchemes,
     ) -> Vec<Zeroizing<String>> {
-        let former_schemes = match self {
-            Self::Pattern(format) => format.get_schemes().ok(),
-            Self::Schemes(schemes) => Some(schemes),
-        };
         let mut texts = schemes.list_expansions(reduced_text);
         texts.retain(|text| schemes.parse_cell(text) == Ok(borrower_id.get_borrower_key()));
-        let changed_schemes = former_schemes.filter(|&former| former != schemes);
+        let changed_schemes = self.get_changed_schemes(schemes);
         for text in (changed_schemes.iter()).flat_map(|former| former.list_expansions(reduced_text))
         {
             if !texts.contains(&text) {

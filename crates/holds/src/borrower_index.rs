@@ -45,7 +45,7 @@ impl BorrowerIndex {
             };
             let key_texts = Vec::from_iter(applicant.list_spellings().filter_map(parse_id));
             if key_texts.is_empty() {
-                for text in applicant.list_reduced_texts() {
+                for text in applicant.list_reduced_texts(&self.schemes) {
                     set_claim_presence(&mut self.by_reduced_text, text, claim.id, is_present);
                 }
             }

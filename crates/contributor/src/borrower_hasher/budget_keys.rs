@@ -27,6 +27,7 @@ impl BorrowerHasher {
         submitter: BankId,
         borrower_id: &BorrowerId,
         former_format: Option<&FormerFormat>,
+        first_format: Option<&FormerFormat>,
     ) -> BudgetKeys {
         let schemes = &self.schemes;
         let build_key = |text: &str| build_bucket_key(submitter, self.derive_digest(text));
@@ -49,11 +50,15 @@ impl BorrowerHasher {
         let former_texts = former_format.map_or(Vec::new(), |former| {
             former.list_former_keys(borrower_id, &reduce_key_text(key_text), schemes)
         });
-        let declared_spellings = if schemes.is_declared() {
-            &spellings[..]
-        } else {
-            &[]
-        };
+        // Up to release 28eb9ef9, a reduced text had the literals of the schemes of its time.
+        let mut declared_spellings = (first_format
+            .and_then(|first| first.get_changed_schemes(schemes)))
+        .map_or(Vec::new(), |first| {
+            first.list_key_texts(borrower_id.as_field_text())
+        });
+        if schemes.is_declared() {
+            declared_spellings.extend(spellings);
+        }
         BudgetKeys {
             key: build_key(key_text),
             inherited_keys: build_keys(&inherited_texts),
@@ -63,7 +68,7 @@ impl BorrowerHasher {
             former_reduced_keys: build_keys(&list_former_reduced_texts(
                 borrower_id.as_field_text(),
                 &reduced_fields,
-                declared_spellings,
+                &declared_spellings,
             )),
             format_hash: self.format_hash,
             grid_multiplier: None,
@@ -134,9 +139,36 @@ mod tests {
         };
         let (submitter, borrower_id) = (BankId(0), hasher.schemes.parse_request("B-7").unwrap());
         assert_eq!(
-            hasher.derive_budget_keys(submitter, &borrower_id, None).key,
+            hasher
+                .derive_budget_keys(submitter, &borrower_id, None, None)
+                .key,
             build_bucket_key(submitter, hasher.derive_digest("b-7"))
         );
+    }
+
+    #[test]
+    fn reduced_key_of_release_28eb9ef9_is_read_after_a_change_of_literals() {
+        for (first_template, template, id, former_text) in [
+            ("es9{8}A", "9{8}A", "87654321X", "es87654321x"),
+            ("b-#{1,9}", "c-#{1,9}", "c-102", "b102"),
+            ("9{3}x9{3}", "9{6}", "012034", "12x034"),
+        ] {
+            let hasher = BorrowerHasher {
+                key: RootSecret::generate(&mut ChaCha20Rng::seed_from_u64(0))
+                    .derive_prf_key("test"),
+                schemes: IdSchemes::from_templates(&[template]).unwrap(),
+                format_hash: None,
+            };
+            let first =
+                FormerFormat::Schemes(IdSchemes::from_templates(&[first_template]).unwrap());
+            let id = hasher.schemes.parse_request(id).unwrap();
+            let keys = hasher.derive_budget_keys(BankId(0), &id, None, Some(&first));
+            let expected = build_bucket_key(BankId(0), hasher.derive_digest(former_text));
+            assert!(
+                keys.former_reduced_keys.contains(&expected),
+                "{former_text}"
+            );
+        }
     }
 
     #[test]

@@ -144,7 +144,12 @@ impl Contributor {
         // A known co-borrower's amounts would shift the other's position against the grid.
         let is_on_grid = subject.grid.is_some() && subject.applicants.len() == 1;
         let derive_keys = |id| {
-            let keys = hasher.derive_budget_keys(submitter, id, self.former_format.as_ref());
+            let keys = hasher.derive_budget_keys(
+                submitter,
+                id,
+                self.former_format.as_ref(),
+                self.first_format.as_ref(),
+            );
             match is_on_grid {
                 true => keys.select_grid_budget(self.grid_multiplier),
                 false => keys,

@@ -231,6 +231,27 @@ impl Matcher {
         fields.as_str().to_owned()
     }
 
+    /// Lists the key texts that are `fields` without their literals. Each scheme has at most one for each mask.
+    pub fn list_key_texts(&self, fields: &str) -> Vec<String> {
+        let add_literals = |mask: &Mask| {
+            let (mut characters, mut digit_counts) = (fields.chars(), mask.digit_counts.iter());
+            let mut text = String::new();
+            for element in &self.schemes[mask.scheme_index].templates[0].1.0 {
+                match element {
+                    Element::Literal(literal) => text.push(*literal),
+                    Element::Field(_) => text.push(characters.next()?),
+                    Element::OptionalDigits { .. } => (0..*digit_counts.next()?)
+                        .try_for_each(|_| characters.next().map(|digit| text.push(digit)))?,
+                }
+            }
+            let mut key_text = IdText::new();
+            (characters.next().is_none() && self.match_text(&text, &mut key_text).is_ok())
+                .then(|| key_text.as_str().to_owned())
+        };
+        let masks = (self.masks.iter().flatten()).filter(|mask| mask.template_index == 0);
+        masks.filter_map(add_literals).unique().collect()
+    }
+
     /// Lists the spelling of `text` in each template of its scheme, in lowercase, from the key text. Then
     /// follow those with optional zeros in another number than the first.
     pub fn list_spellings(&self, text: &str) -> Vec<String> {

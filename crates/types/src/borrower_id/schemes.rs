@@ -223,6 +223,14 @@ impl IdSchemes {
         spellings.into_iter().map(Zeroizing::new).collect()
     }
 
+    /// Lists the key texts of the declared IDs that are `field_text` without their literals.
+    pub fn list_key_texts(&self, field_text: &str) -> Vec<Zeroizing<String>> {
+        let texts = self
+            .get_matcher()
+            .map(|matcher| matcher.list_key_texts(field_text));
+        texts.into_iter().flatten().map(Zeroizing::new).collect()
+    }
+
     /// Lists the matching texts that are the lowercase `reduced_key` with punctuation, and with zeros
     /// before its first digit.
     pub fn list_expansions(&self, reduced_key: &str) -> Vec<Zeroizing<String>> {
