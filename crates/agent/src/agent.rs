@@ -156,6 +156,15 @@ impl Agent {
             .get_holder(self.topology.borrow().get_job_shard(job_id))
     }
 
+    /// Reads the job with `job_id`, without waiting for its end.
+    pub async fn fetch_job(&self, job_id: JobId) -> Result<Option<JobRecord>, LedgerError> {
+        let shard = self.get_topology().get_job_shard(job_id);
+        (self.shards.call_holder(shard, |ledger| {
+            ledger.fail_if_down(ledger.get_job(job_id, 0))
+        }))
+        .await
+    }
+
     /// # Panics
     /// Unless [`Self::find_job_shard`] has accepted `job_id`.
     pub fn get_job_shard(&self, job_id: JobId) -> &Shard {

@@ -44,8 +44,10 @@ impl Agent {
     ) -> Result<BankResponse, LedgerError> {
         let mut lookups = Vec::new();
         for &job_id in job_ids {
-            let ledger = &self.find_job_shard(job_id)?.ledger;
-            lookups.push(ledger.fail_if_down(ledger.find_submission(job_id, route.revision)));
+            let shard = self.get_topology().get_job_shard(job_id);
+            lookups.push((self.shards).call_holder(shard, move |ledger| {
+                ledger.fail_if_down(ledger.find_submission(job_id, route.revision))
+            }));
         }
         Ok(merge_lookups(try_join_all(lookups).await?))
     }

@@ -8,8 +8,12 @@ use std::{
 };
 
 use bulwark_transport::{Network, RecordStore};
-use bulwark_types::{ids::MAX_ADDED_SHARD, ids::ShardId, topology::Topology};
-use futures::future::{join_all, try_join_all};
+use bulwark_types::{ids::MAX_ADDED_SHARD, ids::ShardId, record::SignedRecord, topology::Topology};
+use futures::{
+    TryFutureExt,
+    future::{join_all, ready, try_join_all},
+};
+use tokio::sync::watch;
 
 use crate::{
     key_set::KeySet,
@@ -17,6 +21,28 @@ use crate::{
     settled_revision::SettledRevision,
     shard::Shard,
 };
+
+/// Returns the output of `call` for the holder of shard `id`, and starts it again whenever `records` name another one.
+async fn follow_holder<F: Future>(
+    mut records: watch::Receiver<SignedRecord>,
+    id: ShardId,
+    call: impl Fn(ShardId) -> F,
+) -> F::Output {
+    loop {
+        let holder = records.borrow().find_holder(id);
+        let removal = async {
+            (records
+                .wait_for(|record| record.find_holder(id) != holder)
+                .await)
+                .is_ok()
+        };
+        tokio::select! {
+            biased;
+            true = removal => {}
+            output = call(holder) => return output,
+        }
+    }
+}
 
 /// The used shards, as one read of a bank's whole history finds them.
 #[derive(Default)]
@@ -80,6 +106,19 @@ impl Shards {
     /// Returns the shard that answers for the jobs of shard `id`.
     pub fn get_holder(&self, id: ShardId) -> Result<&Shard, LedgerError> {
         self.get(self.records.get_record().find_holder(id))
+    }
+
+    /// Runs `call` with the holder of shard `id`. If that is removed meanwhile, it runs again with the heir.
+    pub async fn call_holder<'a, T, F: Future<Output = Result<T, LedgerError>>>(
+        &'a self,
+        id: ShardId,
+        call: impl Fn(&'a Ledger) -> F,
+    ) -> Result<T, LedgerError> {
+        let start_call = |holder| Ok::<_, LedgerError>(call(&self.get(holder)?.ledger));
+        follow_holder(self.records.subscribe(), id, |holder| {
+            ready(start_call(holder)).try_flatten()
+        })
+        .await
     }
 
     pub fn get_history(&self, id: ShardId) -> Result<History<'_>, LedgerError> {
@@ -191,5 +230,43 @@ impl Index<&ShardId> for Shards {
 
     fn index(&self, id: &ShardId) -> &Shard {
         self.get(*id).expect("the caller has checked the shard")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_types::{
+        record::Retirement,
+        testing::{build_first_record, generate_topology, revise_record},
+    };
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn call_to_a_shard_that_is_removed_continues_at_its_heir() {
+        let (removed, heir) = (ShardId(1), ShardId(0));
+        let first = build_first_record(&generate_topology(5, 1, &mut rand::rng()).0);
+        let (sender, records) = watch::channel(first.clone());
+        let answer_call = |holder| async move {
+            if holder == removed {
+                std::future::pending::<()>().await;
+            }
+            holder
+        };
+        let mut call = std::pin::pin!(follow_holder(records, removed, answer_call));
+        assert_eq!((&mut call).now_or_never(), None);
+        sender.send_replace(revise_record(&first, |next| {
+            let removed_in = Some(next.revision);
+            (next.retirements).insert(
+                removed,
+                Retirement {
+                    heir,
+                    removed_in,
+                    is_imported: true,
+                },
+            );
+        }));
+        assert_eq!(call.now_or_never(), Some(heir));
     }
 }

@@ -264,10 +264,11 @@ async fn wait_for_job(
 ) -> Option<Result<Option<JobRecord>, LedgerError>> {
     // Only a caller that has asked to wait also waits for the end of an outage.
     let wait_ms = Some(wait_ms.min(*TIMEOUT_RANGE_MS.end())).filter(|&wait_ms| wait_ms > 0)?;
-    let ledger = &agent.find_job_shard(job_id).ok()?.ledger;
+    let shard = agent.get_topology().get_job_shard(job_id);
+    let read = (agent.shards).call_holder(shard, |ledger| ledger.get_job(job_id, wait_ms));
     // A new leader starts the wait afresh, so the agent times it too.
     let timeout = Duration::from_millis(wait_ms.into()) + LONG_POLL_GRACE_PERIOD;
-    let long_poll = tokio::time::timeout(timeout, ledger.get_job(job_id, wait_ms));
+    let long_poll = tokio::time::timeout(timeout, read);
     agent.shutdown.run_until_cancelled(long_poll).await?.ok()
 }
 
@@ -289,10 +290,9 @@ pub async fn get_check(
     Identifier(job_id): Identifier<JobId>,
     Parameters(parameters): Parameters<WaitParameters>,
 ) -> Result<Json<JobDocument>, Problem> {
-    let ledger = &agent.find_job_shard(job_id)?.ledger;
     let record = match wait_for_job(&agent, job_id, parameters.wait_ms).await {
         Some(result) => result?,
-        None => ledger.fail_if_down(ledger.get_job(job_id, 0)).await?,
+        None => agent.fetch_job(job_id).await?,
     };
     let document = build_found_document(&agent, record)?;
     agent.settle_claims(std::slice::from_ref(&document)).await;
