@@ -25,7 +25,20 @@ A state `Expired` in each claim was rejected: it is removed a minute later, and 
 
 **A regression**, found by a model tester: after a stop, an overdue claim blocked the funding of a smaller renewal. It has [its own entry](renewed-hold-unfundable-after-stop.md).
 
-**Open.** A hold still counts again if no file has its expiry. No process can tell that gap from a step of the clocks, in which the hold must count. Storing the clock ahead of time would cover a crash, and end holds early.
+## Holds outlasted their time to live
 
-**Cost.** Holds end late while an agent is cut from their shard, until it is reachable again. A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.
-An agent writes its file once a second while it stores an expired claim.
+A model tester saw a hold count for 44 s too long after a stop. A review found two causes, and a hole in the argument that no fix exists.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A claim did not store its arrival, so it was extended by any gap in the 60 s before its deadline | It stores its timeout | `hold_from_after_a_gap_ends_in_time` |
+| A running agent had measured the stop, and counted only 4 s of it | It counts all, also for a shard that has not answered since its start | `stop_of_a_shard_extends_no_hold_of_an_agent_that_runs`, on processes |
+| Counted time was only in the files, so their loss revived holds at any later time | The agents write the parts of a gap that they have measured to the shards' register | `time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` |
+
+The limit of 4 s made every hold late after every stop, in order to prevent a revival that takes the loss of all files. A test that asserted that lateness, and one of the limit itself, are replaced.
+
+**Open.** A hold still counts again if no file has its expiry when its shard returns. An independent model review confirms that no process can then tell the gap from a step of the clocks, in which the hold must count. Another shard's
+clock is no evidence: after a step of its own, it is ahead by an unknown time. Storing the clock ahead of time would cover a crash, and end holds early. A stop of the shard and of all agents extends a hold for the same reason.
+
+**Cost.** A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.
+An agent writes its file once a second while it stores an expired claim. The register has up to 64 intervals.

@@ -10,10 +10,17 @@ CLAIM19, found by an independent model tester. The design is in [the order of a 
 
 **Test.** `agent_without_its_file_gets_a_removed_jobs_decline_from_its_sibling`.
 
-**Without a sibling's file**, no process had the outcome. If retention will remove the job before the claim expires, the agent that reads the outcome now writes it over the claim's entry, for either verdict.
-The first version used the outboxes, which are filled again at each start. That would have written the outcomes of all claims but the funded ones, and so shown the leader those verdicts. Each outcome is now written once.
-Test: `outcome_outlasts_its_job_and_every_file_and_no_shard_sees_it`, which fails without the write.
+**Without a sibling's file**, no process had the outcome. So the agents write it over the claim's entry, for either verdict. Two versions of that failed:
 
-**Open.** For that reason no outcome is written later: not one from before the retention was set or shortened, nor one that an agent's crash has kept from its shard.
+| Version | Fault |
+|---|---|
+| Through the outboxes, which are filled again at each start | It would have written the outcomes of all claims but the funded ones, and so shown the leader those verdicts |
+| Once, by the agent that reads the job, if the retention is shorter than the claim's life | It missed the outcomes from before the retention was set, those of a crash, and, as a model tester found, those of the second before a shard's retirement |
 
-**Cost.** With such a retention, one more entry of the same size is written for each claim, in one request a second. Without retention nothing changes.
+An agent now overwrites every entry that it has read without an outcome, and its file's cursor stays before such an entry. A funded or deleted claim gets a placeholder. So the writes follow from what the shard has, also after a restart, and for the entries of 28eb9ef9.
+
+**Tests.** `decline_from_before_the_start_of_retention_outlasts_its_job_and_every_file`, which was an expected failure, and `outcome_that_a_crash_has_kept_from_its_shard_is_stored_after_the_restart`, which also compares what the shard sees. For a retirement: `outcome_that_a_retired_shard_lacks_is_stored_at_its_heir`.
+
+**Open.** An outcome that no agent has read or stored before retention removes its job exists nowhere, and the claim may have been approved. The shard could keep the masked verdict with the entry, but retention must delete it.
+
+**Cost.** Each claim's entry is written a second time, within the request that each agent sends to each shard once a second anyway. With several agents, the later copies change nothing.

@@ -60,6 +60,16 @@ The same pair exists if the agent with the hold loses its disk, and a sibling wh
 
 Each pair's second history is an expected failure in `losses.rs`, whose name starts with `older_file_gives_no_vote_without_a_hold`.
 
+**An independent model review confirms both pairs**, for a bank that keeps contributing in the first history. It tried these:
+
+| Attempt | Result |
+|---|---|
+| Compare `data/holds` with the agent's other files | It finds the restore of that one file, and not of a disk |
+| The answering shard vouches that it has heard the agent throughout | No restart has that, since any second without the agent can hide a claim |
+| With two shards, refuse new holds or a restart during an outage | Sound, but it stops lending during a single fault, in order to survive a restore that the manual forbids. Tests of 28eb9ef9 require both. |
+| After a recovery, ask for `DELETE /v1/lost-holds` whenever some agent has restarted or lost its file | Sound, but every recovery after a power loss would then stop all approvals until all 60 banks had acted |
+| A third copy at the workers or at other banks | It would close both, and is a new protocol |
+
 ## Claims that count too long
 
 The same tester saw three cases on real processes. Each can only decline. The second is fixed. In the other two no running process knows the outcome, and an unknown outcome must keep its claim.

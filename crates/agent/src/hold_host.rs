@@ -122,8 +122,8 @@ impl Host for Agent {
         self.get_topology().get_agent_count(self.bank)
     }
 
-    fn get_retention_ms(&self) -> Option<u64> {
-        (self.get_record().settings.retention_seconds).map(|seconds| seconds.saturating_mul(1000))
+    fn get_inquiry_only_revision(&self) -> Option<u64> {
+        self.get_record().get_inquiry_only_revision(self.bank)
     }
 
     fn create_rng(&self) -> impl CryptoRng {

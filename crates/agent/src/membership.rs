@@ -61,7 +61,7 @@ pub fn describe_membership_fault(agent: &Agent, has_book: bool) -> Option<String
     match agent.get_record().get_role(agent.bank) {
         MemberRole::Lender => None,
         MemberRole::InquiryOnly(_) => (has_book || agent.holds.has_holds(agent)).then(|| {
-            "this bank has a book or a hold, and no check asks it while it is inquiry-only; have the authority activate it as a lender".into()
+            "this bank has a book or a hold, and is inquiry-only; have the authority activate it as a lender".into()
         }),
         MemberRole::Inactive => {
             let awaited = list_awaited_processes(agent);

@@ -69,13 +69,11 @@ pub struct ShardView {
 }
 
 impl ShardView {
-    /// Returns the expiry clock at present. It stops once a directory is overdue by `REFRESH_INTERVAL`.
+    /// Returns the expiry clock at present.
     fn extrapolate_expiry_clock(&self) -> ClockReading {
-        let max_advance_ms = 2 * REFRESH_INTERVAL.as_millis() as u64;
-        let time = self.clock.get_time_at(Instant::now());
         ClockReading {
             clock: self.expiry_clock.clone(),
-            extrapolated_time: self.expiry_clock.extrapolate_to(time, max_advance_ms).time,
+            extrapolated_time: self.clock.get_time_at(Instant::now()),
         }
     }
 

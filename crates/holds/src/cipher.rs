@@ -60,7 +60,8 @@ pub fn decrypt_value<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
 /// a change to the other two.
 pub fn build_entry(secret: &RootSecret, claim: &Claim, rng: &mut impl CryptoRng) -> HoldEntry {
     let (version, expires_at) = match (&claim.state, claim.get_removal_time()) {
-        (ClaimState::Withdrawn, time) => (1, time),
+        // These replace the entry of a copy, and that of an admission.
+        (ClaimState::Withdrawn | ClaimState::Approved | ClaimState::Declined, time) => (1, time),
         (_, time) if time == NEVER || !claim.is_changed() => (claim.version, time),
         (_, time) => (claim.version, Timestamp(time.0.next_multiple_of(DAY_MS))),
     };

@@ -112,6 +112,8 @@ pub(crate) struct Claim {
     /// Has the claim before its submission. It becomes `None` if that fails, and every other shard then gets it.
     pub copy_shard: Option<ShardId>,
     pub deadline: Timestamp,
+    /// The time to live has started at most this long before `deadline`.
+    pub timeout_ms: u32,
     pub expires_at: Timestamp,
     /// Orders the changes. It is 0 while the state follows from the job.
     pub version: u64,
@@ -130,6 +132,15 @@ impl Claim {
     /// Returns the claim in a `state` that follows from its job.
     pub fn with_state(&self, state: ClaimState) -> Arc<Self> {
         self.with_version(0, state)
+    }
+
+    /// Returns the claim in the state that follows from its job. A changed claim no longer has that state, and gives
+    /// `Approved`, which its change replaces wherever it is read.
+    pub fn without_change(&self) -> Arc<Self> {
+        self.with_state(match self.is_changed() {
+            true => ClaimState::Approved,
+            false => self.state.clone(),
+        })
     }
 
     /// Returns the claim in a `state` that a request has decided, at an agent whose register has `generation`.

@@ -11,13 +11,12 @@ use bulwark_types::{
     ids::JobId,
     time::Timestamp,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     borrower_index::BorrowerIndex,
     claim::{Claim, ClaimId, ClaimState, Closure, Hold},
     expiry::ExpiryClocks,
-    held_claims::{FundedLoan, HeldClaims, RowClaim},
+    held_claims::{FundedLoan, RowClaim},
     timing::REMOVAL_DELAY_MS,
 };
 
@@ -28,18 +27,10 @@ fn set_presence<T: Ord>(set: &mut BTreeSet<T>, value: T, is_present: bool) {
     };
 }
 
-/// What remains of the closed claims that the store has removed.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct RemovedClosures {
-    /// An old backup of a shard can still have them as funded.
-    pub ids: BTreeSet<ClaimId>,
-    /// The latest of their bookings. An earlier book can lack a loan that no claim replaces.
-    pub min_book_as_of: Timestamp,
-}
-
 #[derive(Default)]
 pub(crate) struct ClaimStore {
-    pub removed_closures: RemovedClosures,
+    /// The closed claims that have been removed. An old backup of a shard can still have them as funded.
+    pub removed_closure_ids: BTreeSet<ClaimId>,
     claims: BTreeMap<ClaimId, Arc<Claim>>,
     /// The claims that can count.
     borrowers: BorrowerIndex,
@@ -88,7 +79,7 @@ impl ClaimStore {
     pub fn merge_claim(&mut self, claim: &Arc<Claim>) -> bool {
         if claim.is_changed()
             && !claim.is_released()
-            && self.removed_closures.ids.contains(&claim.id)
+            && self.removed_closure_ids.contains(&claim.id)
         {
             return self.merge_claim(&claim.with_successor(ClaimState::Closed(Closure::default())));
         }
@@ -131,11 +122,8 @@ impl ClaimStore {
 
     pub fn remove_ended_claims(&mut self, time: Timestamp) {
         while let Some(&(_, id)) = self.removal_times.first().filter(|entry| entry.0 < time) {
-            if let ClaimState::Closed(closure) = &self.claims[&id].state {
-                let removed = &mut self.removed_closures;
-                removed.ids.insert(id);
-                let as_of = closure.booking.as_ref().map(|booking| booking.as_of);
-                removed.min_book_as_of = removed.min_book_as_of.max(as_of.unwrap_or_default());
+            if let ClaimState::Closed(_) = self.claims[&id].state {
+                self.removed_closure_ids.insert(id);
             }
             self.remove_claim(id);
         }
@@ -292,13 +280,12 @@ impl ClaimStore {
     }
 
     /// Returns what `rows` must count under `schemes`, by `clocks`.
-    pub fn find_held_claims(
+    pub fn find_row_claims(
         &mut self,
         rows: &[PositionQuery],
         schemes: &IdSchemes,
         clocks: &ExpiryClocks,
-        epoch: u64,
-    ) -> HeldClaims {
+    ) -> Vec<RowClaim> {
         if self.borrowers.schemes != *schemes {
             self.borrowers = BorrowerIndex::new(schemes.clone());
             (self.claims.values().filter(|claim| claim.is_countable()))
@@ -328,6 +315,6 @@ impl ClaimStore {
                 loan: self.find_loan(claim),
             }));
         }
-        HeldClaims::new(epoch, claims, self.removed_closures.min_book_as_of)
+        claims
     }
 }

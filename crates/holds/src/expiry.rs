@@ -1,11 +1,11 @@
 //! When claims expire.
 //!
-//! Invariant: a claim counts until its time to live has elapsed, whatever steps the replicas' clocks make. Time that an
-//! agent has counted stays counted, whatever gap a shard reports later.
+//! Invariant: a claim counts until its time to live has elapsed, whatever steps the replicas' clocks make. Time that a
+//! replica or an agent has measured counts, and stays counted whatever gap a shard reports later.
 
 use std::collections::BTreeMap;
 
-use bulwark_types::{TIMEOUT_RANGE_MS, expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
+use bulwark_types::{expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::claim::Claim;
@@ -39,11 +39,33 @@ pub(crate) struct CountedClocks(BTreeMap<ShardId, ClockReading>);
 
 impl CountedClocks {
     /// Takes the time of `reading` even if that is earlier, since a recovery can undo a step of the clocks.
-    pub fn record_reading(&mut self, shard: ShardId, mut reading: ClockReading) {
+    fn record_reading(&mut self, shard: ShardId, mut reading: ClockReading) {
         if let Some(previous) = self.0.get(&shard) {
             reading = reading.close_gaps(previous);
         }
         self.0.insert(shard, reading);
+    }
+
+    /// Like [`Self::record_reading`], and closes the gaps in `elapsed_intervals` too. Returns the further parts of the
+    /// gaps that this agent has measured.
+    pub fn record_report(
+        &mut self,
+        shard: ShardId,
+        mut reading: ClockReading,
+        elapsed_intervals: impl Iterator<Item = (Timestamp, Timestamp)>,
+    ) -> Vec<(Timestamp, Timestamp)> {
+        elapsed_intervals.for_each(|interval| reading.clock.close_interval(interval));
+        let mut reported = reading.clock.clone();
+        self.record_reading(shard, reading);
+        (self.0[&shard].clock.gaps.iter()).for_each(|&gap| reported.close_interval(gap));
+        reported.gaps
+    }
+
+    /// Advances the clock of `shard`, which has not answered since the agent's start, by a measured `duration_ms`.
+    pub fn advance_clock(&mut self, shard: ShardId, duration_ms: u64) {
+        if let Some(reading) = self.0.get_mut(&shard) {
+            reading.extrapolated_time = reading.extrapolated_time.add_ms(duration_ms);
+        }
     }
 
     /// Adds the time that a sibling has counted.
@@ -84,7 +106,7 @@ impl ExpiryClocks {
 
     /// Returns the time to compare with the `expires_at` of `claim`, which is in the time of its own shard.
     pub fn get_time(&self, claim: &Claim) -> Timestamp {
-        let start = (claim.deadline).subtract_ms((*TIMEOUT_RANGE_MS.end()).into());
+        let start = (claim.deadline).subtract_ms(claim.timeout_ms.into());
         if let Some(clock) = self.current.get(&claim.shard) {
             return clock.get_time_since(start);
         }

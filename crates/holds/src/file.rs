@@ -2,7 +2,10 @@
 //!
 //! Invariant: each frame names its predecessor, so every accepted prefix is a state that the agent has had.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bulwark_storage::{FRAME_HEADER_BYTES, FrameError, split_frame, write_frame_header};
 use bulwark_types::{hold_table::HoldCursor, ids::ShardId, keys::RootSecret, time::Timestamp};
@@ -10,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     cipher::{KeyNonce, decrypt_value, encrypt_value},
-    claim::Claim,
-    claim_store::{ClaimStore, RemovedClosures},
+    claim::{Claim, ClaimId},
+    claim_store::ClaimStore,
     expiry::{CountedClocks, ExpiryClocks},
     format_v1::ClaimV1,
     membership::{CompleteFences, Join},
@@ -26,7 +29,8 @@ const FRAME_SALT: u32 = 0;
 pub(crate) struct Frame {
     pub claims: Vec<Arc<Claim>>,
     /// Only in the first frame. The claims of later removals are still in the file.
-    pub removed_closures: Option<RemovedClosures>,
+    pub removed_closure_ids: Option<BTreeSet<ClaimId>>,
+    pub latest_booking: Timestamp,
     pub cursors: BTreeMap<ShardId, HoldCursor>,
     pub join: Option<Join>,
     pub fences: CompleteFences,
@@ -38,7 +42,7 @@ pub(crate) struct Frame {
 impl Frame {
     pub fn build_store(&self) -> ClaimStore {
         let mut store = ClaimStore::default();
-        store.removed_closures = self.removed_closures.clone().unwrap_or_default();
+        store.removed_closure_ids = self.removed_closure_ids.clone().unwrap_or_default();
         (self.claims.iter()).for_each(|claim| _ = store.merge_claim(claim));
         store
     }
@@ -96,7 +100,8 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
             tracing::warn!("the file of the holds is damaged or under another root secret");
             return Frame {
                 claims: state.claims,
-                removed_closures: state.removed_closures,
+                removed_closure_ids: state.removed_closure_ids,
+                latest_booking: state.latest_booking,
                 clocks: state.clocks,
                 ..Frame::default()
             };
@@ -106,7 +111,7 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
             .is_none_or(|nonce| Some(nonce) == last_nonce);
         state.claims.append(&mut frame.claims);
         frame.claims = state.claims;
-        frame.removed_closures = frame.removed_closures.or(state.removed_closures);
+        frame.removed_closure_ids = frame.removed_closure_ids.or(state.removed_closure_ids);
         (state, last_nonce, content) = (frame, nonce, rest);
     }
 }

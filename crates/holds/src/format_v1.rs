@@ -1,6 +1,6 @@
 //! Reads the claims of format version 1, which release 28eb9ef9 has stored.
 
-use bulwark_types::{ids::ShardId, time::Timestamp};
+use bulwark_types::{TIMEOUT_RANGE_MS, ids::ShardId, time::Timestamp};
 use serde::Deserialize;
 
 use crate::{
@@ -69,6 +69,7 @@ impl From<ClaimV1> for Claim {
             recovery_id: claim.recovery_id,
             copy_shard: claim.copy_shard,
             deadline: claim.deadline,
+            timeout_ms: *TIMEOUT_RANGE_MS.end(),
             expires_at: claim.expires_at,
             version,
             state,

@@ -48,8 +48,8 @@ pub trait Host {
     /// Returns how many agents the bank has.
     fn get_agent_count(&self) -> u8;
 
-    /// Returns how long the shards keep a job after its deadline, or `None` if they keep it forever.
-    fn get_retention_ms(&self) -> Option<u64>;
+    /// Returns the revision that has made the bank inquiry-only. A shard logs it before it answers a later request.
+    fn get_inquiry_only_revision(&self) -> Option<u64>;
 
     /// Returns a generator whose output is independent of every earlier one's.
     fn create_rng(&self) -> impl CryptoRng;

@@ -8,6 +8,7 @@ mod maintenance;
 mod outcomes;
 mod replication;
 mod requests;
+mod role_change;
 mod shard_sync;
 
 use std::{
@@ -25,7 +26,7 @@ use bulwark_types::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 pub use self::requests::NewClaim;
@@ -38,7 +39,8 @@ use crate::{
     held_claims::HeldClaims,
     host::Host,
     membership::{IncompleteHistory, Membership},
-    timing::{CATCH_UP_TIMEOUT, REPLICATION_TIMEOUT},
+    pending_entries::PendingEntries,
+    timing::{CATCH_UP_TIMEOUT, CLOSED_RETENTION_MS, REPLICATION_TIMEOUT},
 };
 
 const LOSS_ADVICE: &str =
@@ -90,9 +92,13 @@ struct State {
     store: ClaimStore,
     membership: Membership,
     cursors: BTreeMap<ShardId, HoldCursor>,
+    /// How far the agent had read each shard before its last recovery.
+    former_cursors: BTreeMap<ShardId, HoldCursor>,
     clocks: CountedClocks,
-    /// The claims whose outcomes their shards must store, since retention removes their jobs.
-    unstored_outcomes: BTreeMap<ShardId, Vec<Arc<Claim>>>,
+    started_at: Instant,
+    /// How much of the time since `started_at` is in `clocks`.
+    counted_ms: u64,
+    pending_entries: BTreeMap<ShardId, PendingEntries>,
     /// For each shard that has answered, the recovery ID of that answer and the claims to write there.
     outboxes: BTreeMap<ShardId, (u64, BTreeSet<ClaimId>)>,
     /// The changes that the file lacks.
@@ -129,9 +135,16 @@ impl State {
         }
         let claim = self.store.get_claim(claim.id).expect("it has been merged");
         self.unwritten_claims.push(claim.clone());
+        if let Some(booking) = claim.get_booking() {
+            self.membership.record_booking(booking.as_of);
+        }
         let is_new = former_copy_shard != Some(claim.copy_shard);
-        // A write that depends on an outcome would reveal the verdict.
-        if is_new || claim.is_changed() || claim.state == ClaimState::Withdrawn {
+        // A write for only one of the outcomes would reveal the verdict.
+        if is_new
+            || claim.is_changed()
+            || claim.has_outcome()
+            || claim.state == ClaimState::Withdrawn
+        {
             for (&shard, (recovery_id, ids)) in &mut self.outboxes {
                 if !list_stored_forms(claim, (shard, *recovery_id), &self.membership).is_empty() {
                     ids.insert(claim.id);
@@ -181,11 +194,23 @@ impl State {
         times.max().unwrap_or_default()
     }
 
+    /// Returns the `as_of` before which a book can lack a loan whose claim has been removed.
+    fn get_min_book_as_of(&self, host: &impl Host) -> Timestamp {
+        let removal_limit = self.get_latest_time(host).subtract_ms(CLOSED_RETENTION_MS);
+        self.membership.get_latest_booking().min(removal_limit)
+    }
+
     fn read_expiry_clocks(&mut self, host: &impl Host) -> ExpiryClocks {
-        for id in self.membership.list_shards() {
-            if let Some(reading) = host.get_expiry_clock(id) {
-                self.clocks.record_reading(id, reading);
-            }
+        let running_ms = self.started_at.elapsed().as_millis() as u64;
+        let elapsed_ms = running_ms - std::mem::replace(&mut self.counted_ms, running_ms);
+        for id in Vec::from_iter(self.membership.list_shards()) {
+            let Some(reading) = host.get_expiry_clock(id) else {
+                self.clocks.advance_clock(id, elapsed_ms);
+                continue;
+            };
+            let intervals = self.membership.list_elapsed_intervals(id);
+            let new_intervals = self.clocks.record_report(id, reading, intervals);
+            self.membership.record_elapsed_intervals(id, new_intervals);
         }
         (self.clocks).build_clocks(|id| self.membership.list_shards().any(|other| other == id))
     }
@@ -220,12 +245,18 @@ impl HoldKeeper {
     /// Starts with the `file_content` of the agent's last run, which may be empty, outdated or damaged.
     pub fn new(agent_index: u8, secret: &RootSecret, file_content: &[u8]) -> Self {
         let file = decode_file(secret, file_content);
+        let store = file.build_store();
+        let mut membership = Membership::new(agent_index, file.join, file.fences);
+        membership.record_booking(file.latest_booking);
         let state = State {
-            store: file.build_store(),
-            membership: Membership::new(agent_index, file.join, file.fences),
+            store,
+            membership,
             cursors: file.cursors,
+            former_cursors: BTreeMap::new(),
             clocks: file.clocks,
-            unstored_outcomes: BTreeMap::new(),
+            started_at: Instant::now(),
+            counted_ms: 0,
+            pending_entries: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),
             write_count: 0,
@@ -264,10 +295,10 @@ impl HoldKeeper {
             self.restore_shards_forever(host),
             self.settle_claims_forever(host),
             self.fetch_sibling_outcomes_forever(host),
-            self.store_outcomes_forever(host),
             self.close_claims_forever(host),
             self.close_extensions_forever(host),
             self.commit_changes_forever(host),
+            self.report_end_of_holds_forever(host),
         );
     }
 
@@ -345,8 +376,10 @@ impl HoldKeeper {
     ) -> Result<HeldClaims, HoldError> {
         let find_claims = |state: &mut State, epoch| {
             let clocks = state.read_expiry_clocks(host);
-            (state.membership.has_joined(history))
-                .then(|| state.store.find_held_claims(rows, schemes, &clocks, epoch))
+            state.membership.has_joined(history).then(|| {
+                let claims = state.store.find_row_claims(rows, schemes, &clocks);
+                HeldClaims::new(epoch, claims, state.get_min_book_as_of(host))
+            })
         };
         {
             let state = &mut *self.state.lock();

@@ -19,6 +19,7 @@ mod held_claims;
 mod host;
 mod keeper;
 mod membership;
+mod pending_entries;
 pub mod timing;
 
 pub use claim::{Amounts, ClaimId, Funding, Hold, HoldState};

@@ -129,6 +129,17 @@ impl Membership {
         self.known.retired_shards.contains(&id)
     }
 
+    /// Returns whether the shard of `history` is retired, and was recovered or given up after `history`.
+    pub fn has_lost_history(&self, (id, recovery_id): ShardHistory) -> bool {
+        let restored_histories = self.known.restored_histories.iter().copied();
+        let unrestored_histories = self
+            .list_unrestored_histories()
+            .map(|history| history.origin);
+        self.is_retired(id)
+            && (restored_histories.chain(unrestored_histories))
+                .any(|other| other.0 == id && other.1 != recovery_id)
+    }
+
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
         self.shards.keys().copied()
     }
@@ -211,6 +222,39 @@ impl Membership {
         self.proposed.loss_accepted_at = time.max(self.proposed.loss_accepted_at);
     }
 
+    pub fn record_end_of_holds(&mut self, revision: u64) {
+        self.proposed.no_holds_revision = revision.max(self.proposed.no_holds_revision);
+    }
+
+    pub fn get_latest_booking(&self) -> Timestamp {
+        (self.known.latest_booking).max(self.proposed.latest_booking)
+    }
+
+    pub fn record_booking(&mut self, as_of: Timestamp) {
+        self.proposed.latest_booking = as_of.max(self.proposed.latest_booking);
+    }
+
+    /// Iterates over the parts of the gaps of shard `id` that any agent has measured.
+    pub fn list_elapsed_intervals(
+        &self,
+        id: ShardId,
+    ) -> impl Iterator<Item = (Timestamp, Timestamp)> {
+        (self
+            .known
+            .elapsed_intervals
+            .union(&self.proposed.elapsed_intervals))
+        .filter_map(move |&(interval, shard)| (shard == id).then_some(interval))
+    }
+
+    pub fn record_elapsed_intervals(
+        &mut self,
+        id: ShardId,
+        intervals: Vec<(Timestamp, Timestamp)>,
+    ) {
+        (self.proposed.elapsed_intervals)
+            .extend(intervals.into_iter().map(|interval| (interval, id)));
+    }
+
     /// Returns what each shard must have.
     fn build_register(&self) -> HoldRegister {
         let mut register = self.known.clone();
@@ -237,6 +281,17 @@ impl Membership {
         self.add_shard(id);
         (self.shards.entry(id)).and_modify(|shard| shard.min_request_number = number);
         number
+    }
+
+    /// Like [`Self::request_read`], for every shard.
+    pub fn request_all_reads(&mut self) -> u64 {
+        let number = self.request_count + 1;
+        (self.shards.values_mut()).for_each(|shard| shard.min_request_number = number);
+        number
+    }
+
+    pub fn have_all_answered(&self, request_number: u64) -> bool {
+        (self.list_shards()).all(|id| self.has_answered(id, request_number))
     }
 
     pub fn has_answered(&self, id: ShardId, request_number: u64) -> bool {
@@ -348,7 +403,7 @@ impl Membership {
             join.retired_shards.extend(&self.known.retired_shards);
         }
         for (index, (epoch, number)) in std::mem::take(&mut self.requested_fences) {
-            if self.list_shards().all(|id| self.has_answered(id, number)) {
+            if self.have_all_answered(number) {
                 tracing::warn!(index, "fencing a sibling that has not stored a hold");
                 let min_epoch = &mut self.proposed.agents[usize::from(index)].min_epoch;
                 *min_epoch = (epoch + 1).max(*min_epoch);
@@ -487,8 +542,7 @@ impl Membership {
             && self.proposed.admits_vote(index, epoch)
             && !self.requested_fences.contains_key(&index);
         if is_new {
-            let number = self.request_count + 1;
-            (self.shards.values_mut()).for_each(|shard| shard.min_request_number = number);
+            let number = self.request_all_reads();
             self.requested_fences.insert(index, (epoch, number));
         }
         is_new

@@ -62,12 +62,12 @@ impl ExpiryClock {
         }
     }
 
-    /// Returns this clock at `time`, but at most `max_advance_ms` later, since a silent shard may be stopped.
-    pub fn extrapolate_to(&self, time: Timestamp, max_advance_ms: u64) -> Self {
-        Self {
-            time: time.min(self.time.add_ms(max_advance_ms)),
-            ..self.clone()
-        }
+    /// Closes the parts of the gaps from `start` to `end`.
+    pub fn close_interval(&mut self, (start, end): (Timestamp, Timestamp)) {
+        self.gaps = (self.gaps.iter())
+            .flat_map(|gap| [(gap.0, gap.1.min(start)), (gap.0.max(end), gap.1)])
+            .filter(|(start, end)| start < end)
+            .collect();
     }
 
     /// Closes the parts of the gaps that `previous`, an earlier clock of this shard, has counted as elapsed, so that no
@@ -166,10 +166,13 @@ mod tests {
     }
 
     #[test]
-    fn an_extrapolation_ends_while_the_shard_is_silent() {
-        let clock = ExpiryClock::new(Timestamp(1000));
-        let times = [3000, 60_000].map(|time| clock.extrapolate_to(Timestamp(time), 4000).time.0);
-        assert_eq!(times, [3000, 5000]);
+    fn a_measured_interval_closes_only_its_part_of_a_gap() {
+        let mut clock = ExpiryClock::new(Timestamp(1000));
+        add_interval(&mut clock, 5000, 5100);
+        clock.close_interval((Timestamp(2000), Timestamp(3000)));
+        clock.close_interval((Timestamp(4000), Timestamp(9000)));
+        let expected = [(1000, 2000), (3000, 4000)].map(|gap| (Timestamp(gap.0), Timestamp(gap.1)));
+        assert_eq!(clock.gaps, expected);
     }
 
     #[test]

@@ -56,7 +56,7 @@ pub struct ClaimWrite {
 /// How much of a table an agent has read.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldCursor {
-    /// Entries are numbered anew after a recovery.
+    /// A recovery can give other entries the same numbers.
     pub recovery_id: u64,
     /// The agent has the entries up to this number.
     pub entry_number: u64,
@@ -84,6 +84,10 @@ pub struct HoldPage {
     pub entries: Vec<(Timestamp, Bytes)>,
     /// The end of `entries`.
     pub cursor: HoldCursor,
+    /// See [`HoldTable::fork`].
+    pub fork: HoldCursor,
+    /// How many of `entries`, from the first, precede `fork`.
+    pub inherited_count: usize,
     /// Whether the table has no further entry.
     pub is_last: bool,
     /// No job with an earlier deadline is admitted after this state.
@@ -105,6 +109,8 @@ pub struct HoldTable {
     pub register: HoldRegister,
     /// The number of the newest write.
     pub last_number: u64,
+    /// Where the last recovery has left the former history, which has had the same entries up to there.
+    pub fork: HoldCursor,
     /// The size of all entries.
     pub byte_count: u64,
     /// By their numbers, each with the ledger time of its write.
@@ -171,6 +177,14 @@ impl HoldTable {
         self.register.histories.insert(heir);
     }
 
+    /// Records that a recovery continues this state of the history with `recovery_id`.
+    pub fn end_history(&mut self, recovery_id: u64) {
+        self.fork = HoldCursor {
+            recovery_id,
+            entry_number: self.last_number,
+        };
+    }
+
     fn remove_entry(&mut self, number: u64) {
         let (_, entry) = &self.entries[&number];
         self.byte_count -= entry.count_bytes();
@@ -210,6 +224,8 @@ impl HoldTable {
                 recovery_id,
                 entry_number: 0,
             },
+            fork: self.fork,
+            inherited_count: 0,
             is_last: false,
             time,
             imported_histories: Vec::new(),
@@ -231,9 +247,10 @@ impl HoldTable {
             }
             byte_count += entry.count_bytes();
             page.entries.push((*stored_at, entry.ciphertext.clone()));
+            page.inherited_count += usize::from(number <= self.fork.entry_number);
             page.cursor.entry_number = number;
         }
-        page.is_last = true;
+        (page.cursor.entry_number, page.is_last) = (self.last_number, true);
         page
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bulwark_holds::{HoldError, NewClaim};
+use bulwark_holds::{HoldError, Host, NewClaim};
 use bulwark_messages::batch_api::CheckSubmission;
 use bulwark_types::options::HoldRequest;
 use futures::FutureExt;
@@ -66,7 +66,8 @@ impl Submission {
         had_unknown_outcome: &mut bool,
     ) -> Result<Result<CheckAnswer, LedgerError>, SubmitError> {
         let (agent, header, request) = (&*self.agent, &submission.header, &self.check.request);
-        if !header.contributors.contains(&agent.bank) {
+        if !header.contributors.contains(&agent.bank) || agent.get_inquiry_only_revision().is_some()
+        {
             return Err(SubmitError::InvalidField(FieldError::new(
                 "hold",
                 INQUIRY_ONLY_CAUSE,
@@ -79,7 +80,6 @@ impl Submission {
             .map(|id| schemes.parse_request(id)))
         .collect::<Result<_, _>>()
         .map_err(|error| SubmitError::Unknown(format!("the ID schemes have changed: {error}")))?;
-        let arrival_time = header.deadline.subtract_ms(submission.timeout_ms.into());
         for _ in 0..MAX_CLAIM_COUNT {
             let claim = NewClaim {
                 hold_id: hold.id.clone(),
@@ -89,7 +89,8 @@ impl Submission {
                 job_id: header.job_id,
                 shard: shard.id,
                 deadline: header.deadline,
-                expires_at: arrival_time.add_ms(1000 * u64::from(hold.ttl_seconds)),
+                timeout_ms: submission.timeout_ms,
+                ttl_ms: 1000 * u64::from(hold.ttl_seconds),
             };
             let (claim_id, write) = match agent.holds.place_claim(agent, claim).await {
                 Ok((claim_id, write)) => (claim_id, Arc::new(write)),

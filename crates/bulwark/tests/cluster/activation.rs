@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Submits one consortium-wide check without a retry, and returns the banks in its approving receipt.
-async fn run_complete_check(desk: &Desk) -> Vec<BankId> {
+pub async fn run_complete_check(desk: &Desk) -> Vec<BankId> {
     let (key, request) = generate_check();
     let response = desk.build_submission(&key, &request).send().await.unwrap();
     assert_eq!(response.status(), 202, "{}", response.text().await.unwrap());

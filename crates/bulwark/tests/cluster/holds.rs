@@ -7,12 +7,16 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
-use bulwark_types::{ids::NodeId, time::Timestamp};
+use bulwark_types::{
+    ids::{BankId, NodeId},
+    time::Timestamp,
+};
 use futures::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::{
+    activation::run_complete_check,
     agents::{connect_desks, start_agent, wait_for_catch_up},
     membership::{generate_keys, plan_agent, revise_topology, run_authority},
     revisions::install_selectively,
@@ -485,7 +489,6 @@ async fn bank_with_a_hold_cannot_declare_that_it_has_no_book() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "CLAIM8: a check has not counted a hold")]
 async fn hold_from_after_the_statement_that_its_bank_has_no_book_counts() {
     let workspace = Workspace::acquire().await;
     let cluster = start_cluster(&workspace, 1, 1).await;
@@ -504,4 +507,38 @@ async fn hold_from_after_the_statement_that_its_bank_has_no_book_counts() {
         assert!(!is_approved, "CLAIM8: a check has not counted a hold");
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+
+    // The bank gets no further hold, and is asked until its last one ends.
+    let application = build_application("b-2", "loan-2");
+    (desk.assert_unprocessable("second", &application, "inquiry-only")).await;
+    let (status, _) = send_request(&desk, Method::DELETE, "/v1/holds/loan-1", "").await;
+    assert_eq!(status, 204);
+    let is_omitted = async || !run_complete_check(&rival).await.contains(&BankId(1));
+    wait_until("the receipt names only the lenders", is_omitted).await;
+}
+
+#[tokio::test]
+async fn stop_of_a_shard_extends_no_hold_of_an_agent_that_runs() {
+    const TTL: Duration = Duration::from_secs(12);
+    let workspace = Workspace::acquire().await;
+    let cluster = start_cluster(&workspace, 1, 1).await;
+    let desk = connect_bank(&cluster, 1);
+    let mut application = build_application("b-1", "loan-1");
+    application["hold"]["ttl_seconds"] = TTL.as_secs().into();
+    application["timeout_ms"] = 10_000.into();
+    assert!(is_approved(&desk, &application).await);
+    for replica in list_replicas(0) {
+        cluster.kill_process(replica).unwrap();
+    }
+    tokio::time::sleep(TTL).await;
+    for replica in list_replicas(0) {
+        cluster.spawn_process(replica).unwrap();
+    }
+    let mut status = 503;
+    wait_until("the hold is read", async || {
+        (status, _) = send_request(&desk, Method::GET, "/v1/holds/loan-1", "").await;
+        status != 503
+    })
+    .await;
+    assert_eq!(status, 404);
 }

@@ -1,10 +1,11 @@
 //! Closes the funded claims whose loans are booked, and lets closed claims expire.
 //!
-//! Invariant: a closed claim stays stored for as long as an agent or a shard can have it as funded.
+//! Invariant: a closed claim stays stored for as long as an agent or a shard can have it as funded. Every shard
+//! has the time of a booking before any copy of its claim is removed.
 
 use std::sync::Arc;
 
-use bulwark_types::hold_table::{HoldSync, MAX_WRITTEN_ENTRY_COUNT};
+use bulwark_types::hold_table::{HoldRegister, HoldSync, MAX_WRITTEN_ENTRY_COUNT};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -66,6 +67,10 @@ impl HoldKeeper {
         }
         let secret = host.get_secret();
         let request = HoldSync {
+            register: HoldRegister {
+                latest_booking: self.state.lock().membership.get_latest_booking(),
+                ..HoldRegister::default()
+            },
             entries: Vec::from_iter(
                 (claims.iter()).map(|claim| build_entry(&secret, claim, &mut host.create_rng())),
             ),
@@ -92,11 +97,13 @@ impl HoldKeeper {
                 return;
             }
             self.update_state(|state| {
-                let confirmed_at = Some(state.get_latest_time(host));
+                let time = state.get_latest_time(host);
                 for claim in claims {
+                    let booking = claim.get_booking().cloned();
                     let closure = Closure {
-                        confirmed_at,
-                        booking: claim.get_booking().cloned(),
+                        // The agent's clock, which limits `as_of`, can be ahead of the shards'.
+                        confirmed_at: Some(time).max(booking.as_ref().map(|booking| booking.as_of)),
+                        booking,
                     };
                     state.merge_claim(&claim.with_successor(ClaimState::Closed(closure)));
                 }

@@ -39,7 +39,7 @@ impl HoldKeeper {
             JobOutcome::Unknown if is_final => vec![claim.with_state(ClaimState::Unknown)],
             outcome => self.state.lock().list_settled_claims(job_id, outcome),
         };
-        self.merge_outcomes(host, &claims);
+        self.merge_claims(&claims);
         Ok(())
     }
 
@@ -69,7 +69,10 @@ impl HoldKeeper {
                 let reply = timeout(FENCE_TIMEOUT, call).await.ok()??;
                 let (claims, clocks): (Vec<_>, _) = wire::decode(&reply).ok()?;
                 self.merge_claims(&claims);
-                self.state.lock().clocks.merge_clocks(clocks);
+                let state = &mut *self.state.lock();
+                // The sibling has counted the time since this agent's last reading too.
+                state.read_expiry_clocks(host);
+                state.clocks.merge_clocks(clocks);
             }
             self.state.lock().unasked_siblings.remove(&index);
             Some(())

@@ -4,21 +4,17 @@
 //! fenced, or [`REPLICATION_TIMEOUT`] has passed. An approval takes the same steps as a decline, so that neither a fence nor
 //! a delay tells the replicas the verdict.
 
-use std::{mem::take, sync::Arc};
+use std::sync::Arc;
 
-use bulwark_types::{
-    hold_table::{HoldEntry, HoldSync, MAX_WRITTEN_ENTRY_COUNT},
-    ids::{JobId, ShardId},
-};
+use bulwark_types::{hold_table::MAX_WRITTEN_ENTRY_COUNT, ids::JobId};
 use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{HoldError, HoldKeeper, State};
 use crate::{
-    cipher::build_entry,
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
-    timing::{REPLICATION_TIMEOUT, SYNC_INTERVAL},
+    timing::REPLICATION_TIMEOUT,
 };
 
 /// Returns `repeat` as it is once its key's job, which has `claim`, has ended. A key has one job.
@@ -65,55 +61,6 @@ impl State {
 }
 
 impl HoldKeeper {
-    /// Merges `claims` as this agent has read them from their jobs, and queues the new outcomes that outlast those jobs.
-    /// No outcome is written a second time, since the omission of the funded claims would reveal their verdicts.
-    pub(super) fn merge_outcomes(&self, host: &impl Host, claims: &[Arc<Claim>]) {
-        let retention_ms = host.get_retention_ms().unwrap_or(u64::MAX);
-        let state = &mut *self.state.lock();
-        for claim in claims {
-            if claim.has_outcome()
-                && claim.expires_at.get_ms_since(claim.deadline) > retention_ms
-                && (state.store.get_claim(claim.id)).is_some_and(|known| known.is_unsettled())
-            {
-                (state.unstored_outcomes.entry(claim.shard).or_default()).push(claim.clone());
-            }
-            state.merge_claim(claim);
-        }
-    }
-
-    /// Replaces the entries that the admissions of `claims` have written to `shard`. An approval and a decline differ
-    /// only within the ciphertext.
-    async fn store_outcomes(&self, host: &impl Host, shard: ShardId, mut claims: Vec<Arc<Claim>>) {
-        while !claims.is_empty() && !self.state.lock().membership.is_retired(shard) {
-            let start = claims.len().saturating_sub(MAX_WRITTEN_ENTRY_COUNT);
-            let entries = claims[start..].iter().map(|claim| HoldEntry {
-                version: 1,
-                ..build_entry(&host.get_secret(), claim, &mut host.create_rng())
-            });
-            let request = HoldSync {
-                entries: entries.collect(),
-                ..HoldSync::default()
-            };
-            if host.sync_shard(shard, request).await.is_none() {
-                let outcomes = &mut self.state.lock().unstored_outcomes;
-                return outcomes.entry(shard).or_default().append(&mut claims);
-            }
-            claims.truncate(start);
-        }
-    }
-
-    pub(super) async fn store_outcomes_forever(&self, host: &impl Host) {
-        loop {
-            sleep(SYNC_INTERVAL).await;
-            let outcomes = take(&mut self.state.lock().unstored_outcomes);
-            let mut writes = Vec::new();
-            for (shard, claims) in outcomes {
-                writes.push(self.store_outcomes(host, shard, claims));
-            }
-            join_all(writes).await;
-        }
-    }
-
     /// Releases a claim whose submission can no longer be admitted. After an error, a sibling may still count it.
     pub async fn release_refused_claim(
         &self,
@@ -170,7 +117,7 @@ impl HoldKeeper {
         if claims.is_empty() {
             return;
         }
-        self.merge_outcomes(host, &claims);
+        self.merge_claims(&claims);
         // While a shard is down, no sibling can be fenced. One that reaches the job's shard reads it meanwhile.
         let write = async {
             // The job can be gone or unreachable after a restart. A failing disk must not delay every result.

@@ -130,9 +130,10 @@ impl HoldKeeper {
                     is_replacement,
                     frame: Frame {
                         claims,
-                        removed_closures: is_replacement
-                            .then(|| state.store.removed_closures.clone()),
-                        cursors: state.cursors.clone(),
+                        removed_closure_ids: is_replacement
+                            .then(|| state.store.removed_closure_ids.clone()),
+                        latest_booking: state.membership.get_latest_booking(),
+                        cursors: state.list_durable_cursors(),
                         join,
                         fences,
                         clocks: state.copy_clocks(host),

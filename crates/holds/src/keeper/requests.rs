@@ -40,8 +40,10 @@ pub struct NewClaim {
     pub shard: ShardId,
     /// The job's deadline, until which the claim counts at least.
     pub deadline: Timestamp,
-    /// The ledger time at which its time to live ends.
-    pub expires_at: Timestamp,
+    /// By how much the request's arrival precedes `deadline`.
+    pub timeout_ms: u32,
+    /// The time to live, from the request's arrival.
+    pub ttl_ms: u64,
 }
 
 impl HoldKeeper {
@@ -83,7 +85,9 @@ impl HoldKeeper {
             amounts: new_claim.amounts,
             shard,
             deadline: new_claim.deadline,
-            expires_at: new_claim.expires_at.max(new_claim.deadline),
+            timeout_ms: new_claim.timeout_ms,
+            expires_at: (new_claim.deadline)
+                .add_ms(new_claim.ttl_ms.saturating_sub(new_claim.timeout_ms.into())),
             version: 0,
             state: ClaimState::Submitted,
         });

@@ -1,10 +1,16 @@
 //! Keeps one request to each shard in progress or due. It writes the register and the changed claims, and
 //! reads the entries that the agent lacks.
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+};
 
 use bulwark_types::{
-    hold_table::{ClaimWrite, HoldPage, HoldSync, MAX_WRITTEN_ENTRY_COUNT, ShardHistory},
+    hold_table::{
+        ClaimWrite, HoldCursor, HoldPage, HoldSync, MAX_WRITTEN_ENTRY_COUNT, ShardHistory,
+    },
     ids::ShardId,
     time::Timestamp,
 };
@@ -18,11 +24,15 @@ use crate::{
     format_v1::ClaimV1,
     host::Host,
     membership::Membership,
-    timing::{CATCH_UP_TIMEOUT, JOIN_INTERVAL, RETRY_DELAY, SILENCE_TIMEOUT, SYNC_INTERVAL},
+    pending_entries::{EntryKey, PendingEntries},
+    timing::{
+        CATCH_UP_TIMEOUT, CLOSED_RETENTION_MS, JOIN_INTERVAL, RETRY_DELAY, SILENCE_TIMEOUT,
+        SYNC_INTERVAL,
+    },
 };
 
 /// Lists the forms in which `history` must be given `claim`, apart from those that precede its submission.
-/// Apart from a change, none depends on the verdict.
+/// Apart from a change, only their ciphertexts depend on the verdict.
 pub(super) fn list_stored_forms(
     claim: &Arc<Claim>,
     (shard, recovery_id): ShardHistory,
@@ -41,16 +51,28 @@ pub(super) fn list_stored_forms(
     } else if claim.shard == shard && claim.recovery_id == recovery_id {
         // Only its admission writes it.
     } else if claim.shard == shard || may_be_lost(claim.shard) {
-        let state = match claim.is_changed() {
-            true => ClaimState::Admitted,
-            false => claim.state.clone(),
-        };
-        forms.push(claim.with_state(state));
-    } else if claim.copy_shard.is_none_or(may_be_lost) {
-        forms.push(claim.with_state(ClaimState::Submitted));
+        forms.push(claim.without_change());
+    } else {
+        if claim.copy_shard.is_none_or(may_be_lost) {
+            forms.push(claim.with_state(ClaimState::Submitted));
+        }
+        // The copy must not outlast the outcome of a claim whose own entry is lost with a retired shard.
+        let is_copy_shard =
+            (claim.copy_shard).is_none_or(|id| id == shard || membership.is_retired(id));
+        if is_copy_shard && membership.has_lost_history((claim.shard, claim.recovery_id)) {
+            forms.extend(Some(claim.without_change()).filter(|claim| claim.has_outcome()));
+        }
     }
     forms.extend(claim.is_changed().then(|| claim.clone()));
     forms
+}
+
+/// What a shard's answer leaves to do.
+enum Progress {
+    /// Further entries or outcomes need a request now.
+    Partial,
+    /// If the table is full, the refused entries wait for the next periodic request.
+    Done { is_full: bool },
 }
 
 /// Why the entries of a page cannot be used.
@@ -61,12 +83,12 @@ enum PageError {
     LostSecret(Timestamp),
 }
 
-/// Skips only entries under a lost root secret that the bank has given up, until ledger time `accepted_at`.
+/// Gives `None` only for entries under a lost root secret that the bank has given up, until ledger time `accepted_at`.
 fn decrypt_page(
     host: &impl Host,
     page: &HoldPage,
     accepted_at: Timestamp,
-) -> Result<Vec<Arc<Claim>>, PageError> {
+) -> Result<Vec<Option<Arc<Claim>>>, PageError> {
     let (secret, mut claims) = (host.get_secret(), Vec::new());
     for &(stored_at, ref ciphertext) in &page.entries {
         match decrypt_value::<Claim, ClaimV1>(&secret, ciphertext) {
@@ -74,7 +96,7 @@ fn decrypt_page(
             None if stored_at > accepted_at.max(page.register.loss_accepted_at) => {
                 return Err(PageError::LostSecret(page.time.max(stored_at)));
             }
-            claim => claims.extend(claim.map(Arc::new)),
+            claim => claims.push(claim.map(Arc::new)),
         }
     }
     Ok(claims)
@@ -93,10 +115,34 @@ impl State {
         let Some((recovery_id, ids)) = self.outboxes.get_mut(&shard) else {
             return Vec::new();
         };
-        let ids = std::iter::from_fn(|| ids.pop_first()).take(MAX_WRITTEN_ENTRY_COUNT / 2);
+        let ids = std::iter::from_fn(|| ids.pop_first()).take(MAX_WRITTEN_ENTRY_COUNT / 3);
         (ids.filter_map(|id| self.store.get_claim(id)))
             .flat_map(|claim| list_stored_forms(claim, (shard, *recovery_id), &self.membership))
             .collect()
+    }
+
+    /// Lists the outcomes of one request to `shard`. They follow its outbox, which has the changes.
+    fn list_unstored_outcomes(&mut self, shard: ShardId) -> Vec<(EntryKey, Arc<Claim>)> {
+        match (
+            self.outboxes.get(&shard),
+            self.pending_entries.get_mut(&shard),
+        ) {
+            (Some((_, ids)), Some(entries)) if ids.is_empty() => {
+                entries.list_outcomes(&self.store, MAX_WRITTEN_ENTRY_COUNT)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the cursors from which a restarted agent must read.
+    pub(super) fn list_durable_cursors(&self) -> BTreeMap<ShardId, HoldCursor> {
+        let mut cursors = self.cursors.clone();
+        for (shard, cursor) in &mut cursors {
+            let number =
+                (self.pending_entries.get(shard)).and_then(PendingEntries::get_first_number);
+            cursor.entry_number = number.unwrap_or(cursor.entry_number);
+        }
+        cursors
     }
 
     /// Replaces the outbox of the shard of `history` with all claims that it can lack.
@@ -107,13 +153,58 @@ impl State {
         self.outboxes.insert(history.0, (history.1, ids.collect()));
     }
 
-    fn apply_page(&mut self, shard: ShardId, page: &HoldPage, claims: &[Arc<Claim>]) {
+    /// Marks the fundings of an old backup that this agent has read past, and lacks. The shard has deleted those
+    /// since, which it does only after a closure.
+    fn mark_removed_closures(
+        &mut self,
+        shard: ShardId,
+        page: &HoldPage,
+        claims: &[Option<Arc<Claim>>],
+    ) {
+        let fork = page.fork;
+        if let Some(&cursor) = self.cursors.get(&shard)
+            && cursor.recovery_id != page.cursor.recovery_id
+        {
+            self.former_cursors.insert(shard, cursor);
+        }
+        let has_passed_fork = self.former_cursors.get(&shard).is_some_and(|cursor| {
+            cursor.recovery_id == fork.recovery_id && cursor.entry_number >= fork.entry_number
+        });
+        if !has_passed_fork || !self.membership.has_joined((shard, fork.recovery_id)) {
+            return;
+        }
+        for ((stored_at, _), claim) in page.entries.iter().zip(claims).take(page.inherited_count) {
+            if let Some(claim) = claim.as_ref().filter(|claim| claim.get_funding().is_some())
+                && stored_at.add_ms(CLOSED_RETENTION_MS) < page.time
+                && !self
+                    .store
+                    .list_job_claims(claim.id.job_id)
+                    .any(|known| known.is_changed())
+            {
+                self.store.removed_closure_ids.insert(claim.id);
+            }
+        }
+    }
+
+    fn apply_page(&mut self, shard: ShardId, page: &HoldPage, claims: Vec<Option<Arc<Claim>>>) {
+        self.mark_removed_closures(shard, page, &claims);
+        let claims = &Vec::from_iter(claims.into_iter().flatten());
         let recovery_id = page.cursor.recovery_id;
         if (self.outboxes.get(&shard)).is_none_or(|(id, _)| *id != recovery_id) {
             self.fill_outbox((shard, recovery_id));
         }
         claims.iter().for_each(|claim| self.merge_claim(claim));
-        self.cursors.insert(shard, page.cursor);
+        let former_cursor = (self.cursors.insert(shard, page.cursor)).filter(|cursor| {
+            cursor.recovery_id == recovery_id && cursor.entry_number <= page.cursor.entry_number
+        });
+        let entries = self.pending_entries.entry(shard).or_default();
+        if former_cursor.is_none() {
+            *entries = PendingEntries::default();
+        }
+        entries.record_page(
+            former_cursor.map_or(0, |cursor| cursor.entry_number),
+            claims,
+        );
         let withdrawn_claims = Vec::from_iter(
             (self.list_submitted_claims((shard, recovery_id)))
                 .filter(|claim| page.is_last && claim.deadline < page.time)
@@ -139,10 +230,10 @@ impl State {
 }
 
 impl HoldKeeper {
-    /// Returns `None` after a failure, and otherwise whether the shard has no further entry.
-    async fn sync_shard(&self, host: &impl Host, shard: ShardId) -> Option<bool> {
+    /// Returns `None` after a failure.
+    async fn sync_shard(&self, host: &impl Host, shard: ShardId) -> Option<Progress> {
         let time = host.get_ledger_time(shard).unwrap_or_default();
-        let (request_number, mut request, written_claims) = {
+        let (request_number, mut request, outcomes, written_claims) = {
             let state = &mut *self.state.lock();
             let (request_number, register) = state.membership.start_request();
             let cursor = state.cursors.get(&shard).copied().unwrap_or_default();
@@ -153,12 +244,20 @@ impl HoldKeeper {
                 needs_current_time: (state.list_submitted_claims((shard, cursor.recovery_id)))
                     .any(|claim| claim.deadline < time),
             };
-            (request_number, request, state.take_outbox_claims(shard))
+            let outcomes = state.list_unstored_outcomes(shard);
+            (
+                request_number,
+                request,
+                outcomes,
+                state.take_outbox_claims(shard),
+            )
         };
         let secret = host.get_secret();
-        request.entries = (written_claims.iter())
-            .map(|claim| build_entry(&secret, claim, &mut host.create_rng()))
-            .collect();
+        request.entries = (written_claims
+            .iter()
+            .chain(outcomes.iter().map(|outcome| &outcome.1)))
+        .map(|claim| build_entry(&secret, claim, &mut host.create_rng()))
+        .collect();
         let mut call = pin!(host.sync_shard(shard, request));
         let page = match timeout(SILENCE_TIMEOUT, &mut call).await {
             Ok(page) => page,
@@ -174,6 +273,9 @@ impl HoldKeeper {
             if !is_stored && let Some((_, ids)) = state.outboxes.get_mut(&shard) {
                 ids.extend(written_claims.iter().map(|claim| claim.id));
             }
+            if is_stored && let Some(entries) = state.pending_entries.get_mut(&shard) {
+                entries.remove_entries(outcomes.iter().map(|outcome| outcome.0));
+            }
             if let Some(Err(PageError::LostSecret(time))) = claims {
                 state.unreadable_shards.insert(shard, time);
             }
@@ -185,14 +287,20 @@ impl HoldKeeper {
             if page.is_last {
                 state.unreadable_shards.remove(&shard);
             }
-            state.apply_page(shard, page, &claims);
+            state.apply_page(shard, page, claims);
             if state.outboxes[&shard].1.is_empty() {
                 (state.restoring_histories.iter())
                     .filter(|history| history.table == (shard, page.cursor.recovery_id))
                     .for_each(|history| state.membership.record_restoration(history.origin));
             }
             state.membership.record_page(shard, request_number, page);
-            is_stored.then_some(page.is_last)
+            let has_more_outcomes = is_stored && outcomes.len() == MAX_WRITTEN_ENTRY_COUNT;
+            Some(match page.is_last && !has_more_outcomes {
+                true => Progress::Done {
+                    is_full: !is_stored,
+                },
+                false => Progress::Partial,
+            })
         })
     }
 
@@ -207,15 +315,15 @@ impl HoldKeeper {
                     });
                     drop(timeout(SYNC_INTERVAL, acceptance).await);
                 }
-                Some(false) => {}
-                Some(true) => {
+                Some(Progress::Partial) => {}
+                Some(Progress::Done { is_full }) => {
                     // A fenced agent must learn soon that its sibling is down.
                     let interval = match self.state.lock().membership.get_epoch() {
                         Some(_) => SYNC_INTERVAL,
                         None => JOIN_INTERVAL,
                     };
                     let need = self.wait_until(|state| {
-                        let has_claims = !state.outboxes[&shard].1.is_empty();
+                        let has_claims = !is_full && !state.outboxes[&shard].1.is_empty();
                         (has_claims || state.membership.needs_request(shard)).then_some(())
                     });
                     drop(timeout(interval, need).await);
@@ -224,6 +332,7 @@ impl HoldKeeper {
         }
         self.update_state(|state| {
             state.outboxes.remove(&shard);
+            state.pending_entries.remove(&shard);
             state.unreadable_shards.remove(&shard);
         });
     }

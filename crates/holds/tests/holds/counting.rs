@@ -206,7 +206,7 @@ fn neither_a_shard_nor_a_disk_has_plaintext_and_no_shard_sees_a_verdict() {
             for bytes in entries.chain([world.agents.borrow()[0].file.clone()]) {
                 assert!(!bytes.is_empty() && !bytes.windows(6).any(|window| window == b"secret"));
             }
-            table
+            mask_outcomes(&table)
         })
     });
     assert_eq!(tables[0].entries.size(), 1);

@@ -68,23 +68,48 @@ fn agent_that_was_down_gets_the_counted_time_from_its_sibling() {
 }
 
 #[test]
-fn hold_counts_through_a_stop_of_its_shard_at_an_agent_that_starts_meanwhile() {
+fn hold_ends_in_time_during_a_stop_of_its_shard_at_an_agent_that_starts_meanwhile() {
     run_world(0, 1, 2, async |world| {
         place_hold(world).await;
         world.set_shard_down(0, true);
         world.unknown_clock.set(Some((0, ShardId(0))));
         let stopped_at = world.get_time();
         world.restart_agent(0);
-        sleep_ms(2 * TTL_MS).await;
+        sleep_ms(TTL_MS - 1000).await;
         let process = world.get_process(0);
         assert_eq!(process.count_cents(1).await, Some(700));
-        assert_eq!(process.fund_hold(None, None).await, Err(HoldError::Overdue));
+        sleep_ms(2000).await;
+        assert_expired(&process, 1).await;
         report_gap(world, 0, stopped_at);
         world.set_shard_down(0, false);
         world.unknown_clock.set(None);
-        assert_eq!(process.count_cents(1).await, Some(700));
-        sleep_ms(TTL_MS).await;
         assert_expired(&process, 1).await;
+    })
+}
+
+#[test]
+fn hold_from_after_a_gap_ends_in_time() {
+    run_world(0, 1, 1, async |world| {
+        world.step_clocks(HOUR_MS);
+        place_hold(world).await;
+        let process = world.get_process(0);
+        sleep_ms(TTL_MS - 1000).await;
+        assert_eq!(process.count_cents(0).await, Some(700));
+        sleep_ms(1000).await;
+        assert_expired(&process, 0).await;
+    })
+}
+
+#[test]
+fn time_that_an_agent_has_counted_in_a_gap_outlasts_its_file() {
+    run_world(0, 1, 1, async |world| {
+        let start = place_hold(world).await;
+        expire_hold(world).await;
+        report_gap(world, 0, start);
+        world.restart_agent(0);
+        sleep_ms(2000).await;
+        world.replace_file(0, Vec::new());
+        assert_expired(&world.get_process(0), 0).await;
     })
 }
 

@@ -335,3 +335,21 @@ fn fence_outlasts_a_restart_during_a_shard_outage() {
         assert_eq!(first.count_cents(0).await, Some(720));
     })
 }
+
+#[test]
+fn full_table_gets_one_write_a_second_and_the_change_once_it_has_space() {
+    run_world(0, 1, 3, async |world| {
+        let process = world.get_process(0);
+        process.run_check(build_request("h-1", 700), Approved).await;
+        world.shards.borrow_mut()[2].is_full = true;
+        process.fund_hold(None, None).await.unwrap();
+        world.shards.borrow_mut()[2].write_count = 0;
+        sleep_ms(10_000).await;
+        let write_count = world.shards.borrow()[2].write_count;
+        assert!(write_count <= 12, "{write_count} writes in 10 s");
+        assert_eq!(process.count_cents(2).await, Some(700));
+        world.shards.borrow_mut()[2].is_full = false;
+        sleep_ms(1100).await;
+        assert_eq!(world.shards.borrow()[2].table.entries.size(), 1);
+    })
+}

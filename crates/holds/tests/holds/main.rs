@@ -10,4 +10,5 @@ mod losses;
 mod model;
 mod releases;
 mod removals;
+mod role_change;
 mod support;

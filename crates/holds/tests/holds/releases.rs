@@ -127,7 +127,8 @@ fn sibling_that_misses_an_outcome_is_fenced_alike_for_both_verdicts() {
             let shown_at = world.get_time();
             assert_eq!(second.count_cents(1).await, None);
             assert_eq!(first.count_cents(1).await, Some(expected_cents));
-            let tables = Vec::from_iter((world.shards.borrow().iter()).map(|s| s.table.clone()));
+            let tables =
+                Vec::from_iter((world.shards.borrow().iter()).map(|s| mask_outcomes(&s.table)));
             world.cut_links.borrow_mut().clear();
             sleep_ms(5000).await;
             assert_eq!(second.count_cents(1).await, Some(expected_cents));

@@ -16,7 +16,7 @@ use bulwark_holds::{
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes, PositionQuery},
     expiry_clock::ExpiryClock,
-    hold_table::{ClaimWrite, HoldPage, HoldSync, HoldTable},
+    hold_table::{ClaimWrite, HoldEntry, HoldPage, HoldSync, HoldTable},
     ids::{JobId, ShardId},
     keys::RootSecret,
     time::Timestamp,
@@ -44,6 +44,10 @@ pub struct TestShard {
     pub table: HoldTable,
     pub recovery_id: u64,
     pub is_down: bool,
+    /// Whether it stores no entry that would enlarge its table.
+    pub is_full: bool,
+    /// How many requests have had entries.
+    pub write_count: usize,
     /// Has the table and the jobs of a retired shard, which stays down.
     pub heir: Option<ShardId>,
     pub jobs: BTreeMap<JobId, JobOutcome>,
@@ -64,7 +68,7 @@ pub struct World {
     pub rng: RefCell<ChaCha8Rng>,
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
-    pub retention_ms: Cell<Option<u64>>,
+    pub inquiry_only_revision: Cell<Option<u64>>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
     /// By how much the replicas' clocks have stepped back.
     pub clock_lead_ms: Cell<u64>,
@@ -108,7 +112,7 @@ pub fn run_world<T>(
             secret: Arc::new(RootSecret::generate(&mut rng)).into(),
             rng: rng.into(),
             has_lost_secret: false.into(),
-            retention_ms: None.into(),
+            inquiry_only_revision: None.into(),
             clock_steps: RefCell::default(),
             clock_lead_ms: 0.into(),
             unknown_clock: None.into(),
@@ -165,6 +169,25 @@ pub fn build_request(hold_id: &str, cents: u64) -> Request<'_> {
         ttl_ms: HOUR_MS,
         request_id: None,
     }
+}
+
+/// Returns `table` without what only the bank's root secret distinguishes: the ciphertexts of the outcomes.
+pub fn mask_outcomes(table: &HoldTable) -> HoldTable {
+    let mut masked = table.clone();
+    for (&number, (time, entry)) in table.entries.iter().filter(|entry| entry.1.1.version == 1) {
+        let ciphertext = vec![0; entry.ciphertext.len()].into();
+        (masked.entries).insert_mut(
+            number,
+            (
+                *time,
+                HoldEntry {
+                    ciphertext,
+                    ..*entry
+                },
+            ),
+        );
+    }
+    masked
 }
 
 impl World {
@@ -244,6 +267,7 @@ impl World {
             is_down: false,
             ..backup.clone()
         };
+        (self.shards.borrow_mut()[shard].table).end_history(backup.recovery_id);
     }
 
     /// Removes a shard whose table and jobs are lost.
@@ -361,7 +385,6 @@ impl Process {
         job_id: JobId,
         deadline: Timestamp,
     ) -> Result<Submission, HoldError> {
-        let time = deadline.subtract_ms(TIMEOUT_MS);
         let claim = NewClaim {
             hold_id: request.hold_id.into(),
             request_id: (request.request_id)
@@ -371,7 +394,8 @@ impl Process {
             job_id,
             shard: ShardId(request.shard),
             deadline,
-            expires_at: time.add_ms(request.ttl_ms),
+            timeout_ms: TIMEOUT_MS as u32,
+            ttl_ms: request.ttl_ms,
         };
         let (claim_id, write) = self.keeper.place_claim(self, claim).await?;
         Ok(Submission {
@@ -488,8 +512,8 @@ impl Host for Process {
         self.world.agents.borrow().len() as u8
     }
 
-    fn get_retention_ms(&self) -> Option<u64> {
-        self.world.retention_ms.get()
+    fn get_inquiry_only_revision(&self) -> Option<u64> {
+        self.world.inquiry_only_revision.get()
     }
 
     fn create_rng(&self) -> impl CryptoRng {
@@ -531,7 +555,12 @@ impl Host for Process {
             shard.table.remove_expired_entries(time, usize::MAX);
             shard.table.register.merge_register(&request.register);
             (shard.table.register.retired_shards).extend(imported_histories.iter().map(|h| h.0));
-            (request.entries.iter()).for_each(|entry| shard.table.write_entry(entry, time, time));
+            shard.write_count += usize::from(!request.entries.is_empty());
+            for entry in &request.entries {
+                if !shard.is_full || shard.table.has_space_of(entry) {
+                    shard.table.write_entry(entry, time, time);
+                }
+            }
             Some(HoldPage {
                 late_agent_mask,
                 imported_histories,

@@ -26,12 +26,15 @@ define_stored_types! {
     struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64 };
     struct HoldRegister = hold_table::HoldRegister {
         agents: [HoldAgent; 8], histories: Vec<(u16, u64)>, retired_shards: Vec<u16>, restored_histories: Vec<(u16, u64)>, loss_accepted_at: u64,
+        no_holds_revision: u64, latest_booking: u64, elapsed_intervals: Vec<((u64, u64), u16)>,
     };
     struct HoldEntry = hold_table::HoldEntry { key: [u8; 16], version: u64, expires_at: u64, ciphertext: Bytes };
     struct ClaimWrite = hold_table::ClaimWrite { recovery_id: u64, covered_epochs: [u64; 8], entry: HoldEntry };
+    struct HoldCursor = hold_table::HoldCursor { recovery_id: u64, entry_number: u64 };
     struct HoldTable = hold_table::HoldTable {
         register: HoldRegister,
         last_number: u64,
+        fork: HoldCursor,
         byte_count: u64,
         entries: Vec<(u64, (u64, HoldEntry))>,
         numbers: Vec<([u8; 16], u64)>,

@@ -32,13 +32,24 @@ impl Ledger {
     ) -> Result<HoldPage, RequestError> {
         let history_count = request.register.count_histories();
         check_count("histories", history_count, HoldRegister::MAX_HISTORY_COUNT)?;
+        let interval_count = request.register.elapsed_intervals.len();
+        check_count(
+            "elapsed_intervals",
+            interval_count,
+            HoldRegister::MAX_INTERVAL_COUNT,
+        )?;
         check_count("entries", request.entries.len(), MAX_WRITTEN_ENTRY_COUNT)?;
         request.entries.iter().try_for_each(check_entry)?;
         self.require_unsealed()?;
         // The import has added nothing for a bank that the retired shard did not know.
         (request.register.retired_shards)
             .extend(self.shared.core.lock().state.list_imported_shards());
-        if request.needs_current_time || !self.has_holds_of(bank, &request) {
+        let is_effective = (self.shared.core.lock().state).is_hold_write_effective(
+            bank,
+            &request.register,
+            &request.entries,
+        );
+        if request.needs_current_time || is_effective {
             let command = Command::WriteHolds {
                 bank,
                 register: request.register.clone().into(),
@@ -68,14 +79,5 @@ impl Ledger {
             .map(|agent| u8::from(probes.is_late(agent, now)) << agent.index)
             .sum();
         Ok(page)
-    }
-
-    /// Returns whether the write of `request` would change nothing.
-    fn has_holds_of(&self, bank: BankId, request: &HoldSync) -> bool {
-        let state = &self.shared.core.lock().state;
-        let table = state.get_hold_table(bank);
-        table.register.includes_register(&request.register)
-            && (request.entries.iter())
-                .all(|entry| table.supersedes_entry(entry, state.get_expiry_time()))
     }
 }

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bulwark_consensus::ReplicaIndex;
 use bulwark_messages::ledger_api::{BankRequest, LedgerResponse};
 use bulwark_types::{
-    ids::AgentId,
-    record::{RecordError, RecordId, SignedRecord},
+    ids::{AgentId, BankId},
+    record::{MemberRole, RecordError, RecordId, SignedRecord},
     shard_settings::ShardSettings,
 };
 
@@ -50,12 +50,19 @@ impl Ledger {
         ShardSettings::new(&logged.record, logged.asked_banks.clone(), &topology)
     }
 
+    fn may_have_former_holds(&self, record: &SignedRecord, bank: BankId) -> bool {
+        (self.shared.core.lock().state).may_have_former_holds(record, bank)
+    }
+
     fn build_logged_record(
         &self,
         record: SignedRecord,
         approved_revision: u64,
     ) -> Arc<LoggedRecord> {
-        let asked_banks = record.list_asked_banks(approved_revision, &(self.get_view)().topology);
+        let mut asked_banks =
+            record.list_asked_banks(approved_revision, &(self.get_view)().topology);
+        let banks = record.members.keys().copied();
+        asked_banks.extend(banks.filter(|&bank| self.may_have_former_holds(&record, bank)));
         Arc::new(LoggedRecord {
             record,
             approved_revision,
@@ -91,7 +98,17 @@ impl Ledger {
         let approved_revision = approved_revision.max(logged.approved_revision);
         let is_new = record.revision > logged.record.revision
             || approved_revision > logged.approved_revision;
-        Ok(is_new.then(|| self.build_logged_record(record.clone(), approved_revision)))
+        let build_next = || self.build_logged_record(record.clone(), approved_revision);
+        if is_new {
+            return Ok(Some(build_next()));
+        }
+        // An inquiry-only bank can have reported the end of its holds.
+        let has_report = record.members.iter().any(|(&bank, member)| {
+            matches!(member.role, MemberRole::InquiryOnly(_))
+                && logged.asked_banks.contains(&bank)
+                && !self.may_have_former_holds(record, bank)
+        });
+        Ok((has_report.then(build_next)).filter(|next| next.asked_banks != logged.asked_banks))
     }
 
     /// Returns why this replica could not serve as the leader under its process's record.

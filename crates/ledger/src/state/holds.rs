@@ -1,12 +1,14 @@
 //! Each bank's table of holds. The tables are in memory and in each snapshot, so their size is limited.
 //!
-//! Invariant: a job with a claim is admitted only together with that claim.
+//! Invariant: a job with a claim is admitted only together with that claim. A lender that becomes inquiry-only gets no
+//! further claim, and is asked until it has reported that no earlier one counts.
 
 use std::sync::Arc;
 
 use bulwark_types::{
     hold_table::{ClaimWrite, HoldEntry, HoldRegister, HoldTable},
     ids::{AgentId, BankId},
+    record::ClusterRecord,
 };
 
 use super::LedgerState;
@@ -29,6 +31,9 @@ pub enum ClaimRefusal {
     /// Holds must expire first.
     #[error("the shard's holds have reached {MAX_SHARD_BYTES} bytes; use a shorter ttl_seconds")]
     Full,
+    /// The submitter lacks the revision that says so.
+    #[error("a hold needs a bank that contributes, and this one is inquiry-only")]
+    InquiryOnly,
 }
 
 impl LedgerState {
@@ -43,6 +48,12 @@ impl LedgerState {
             .is_none_or(|bank| bank.holds.register.admits_vote(agent.index, epoch))
     }
 
+    /// Returns whether `bank` is inquiry-only in `record`, and can still have holds from its time as a lender.
+    pub fn may_have_former_holds(&self, record: &ClusterRecord, bank: BankId) -> bool {
+        (record.get_inquiry_only_revision(bank))
+            .is_some_and(|revision| self.get_hold_table(bank).register.no_holds_revision < revision)
+    }
+
     /// Returns the size of all tables.
     pub fn count_hold_bytes(&self) -> u64 {
         self.banks.values().map(|bank| bank.holds.byte_count).sum()
@@ -55,6 +66,11 @@ impl LedgerState {
 
     /// Checks that a job of `bank` can be admitted with `claim` now.
     pub fn check_claim(&self, bank: BankId, claim: &ClaimWrite) -> Result<(), ClaimRefusal> {
+        let revision =
+            (self.get_record()).and_then(|record| record.get_inquiry_only_revision(bank));
+        if self.parameters.version >= 7 && revision.is_some() {
+            return Err(ClaimRefusal::InquiryOnly);
+        }
         if !(self.get_hold_table(bank)).admits_claim(claim, self.get_recovery_id()) {
             return Err(ClaimRefusal::Uncovered);
         }
@@ -72,13 +88,47 @@ impl LedgerState {
         (self.get_mutable_table(bank)).write_entry(&claim.entry, time, expiry_time);
     }
 
+    /// Returns whether `bank` may enlarge its table without a job. An import ignores the limits, since it must lose no
+    /// hold, so each imported shard brings its own.
+    fn has_change_space(&self, bank: BankId) -> bool {
+        let import_count = match self.parameters.version >= 7 {
+            true => self.list_imported_shards().count() as u64,
+            false => 0,
+        };
+        self.has_hold_space(bank, CHANGE_LIMIT_FACTOR * (1 + import_count))
+    }
+
+    /// Returns whether a write of `register` and `entries` would change the table of `bank`.
+    pub fn is_hold_write_effective(
+        &self,
+        bank: BankId,
+        register: &HoldRegister,
+        entries: &[HoldEntry],
+    ) -> bool {
+        let (table, expiry_time) = (self.get_hold_table(bank), self.get_expiry_time());
+        let is_written = |entry| {
+            !table.supersedes_entry(entry, expiry_time)
+                && (table.has_space_of(entry) || self.has_change_space(bank))
+        };
+        !table.register.includes_register(register) || entries.iter().any(is_written)
+    }
+
+    /// Call it before the recovery ID changes.
+    pub(super) fn end_hold_histories(&mut self) {
+        let recovery_id = self.get_recovery_id();
+        if self.parameters.version >= 7 {
+            (self.banks.values_mut())
+                .for_each(|bank| Arc::make_mut(&mut bank.holds).end_history(recovery_id));
+        }
+    }
+
     pub(super) fn write_holds(
         &mut self,
         bank: BankId,
         register: &HoldRegister,
         entries: &[HoldEntry],
     ) {
-        let (time, has_space) = (self.time, self.has_hold_space(bank, CHANGE_LIMIT_FACTOR));
+        let (time, has_space) = (self.time, self.has_change_space(bank));
         let expiry_time = self.get_expiry_time();
         let table = self.get_mutable_table(bank);
         let mut merged = table.register.clone();

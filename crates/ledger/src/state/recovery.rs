@@ -151,6 +151,7 @@ impl LedgerState {
             bank.sibling_register.assume_lost_fences(recovery_id);
             bank.forget_absent_webhooks();
         }
+        self.end_hold_histories();
         self.lost_since = None;
         // The copy's versions may have been replaced long ago, and must get no second grace period.
         self.policies.clear();

@@ -3,11 +3,16 @@
 use bulwark_ledger::{
     command::{Command, RowRefusal},
     state::{ClaimRefusal, LeaseRequest, LedgerState},
+    testing::TestLog,
 };
 use bulwark_types::{
     batch::RowSet,
-    hold_table::{ClaimWrite, HoldAgent, HoldEntry, HoldRegister, MAX_HOLD_ENTRY_BYTES},
+    hold_table::{
+        ClaimWrite, HoldAgent, HoldCursor, HoldEntry, HoldRegister, HoldSync, MAX_HOLD_ENTRY_BYTES,
+    },
     ids::BankId,
+    keys::RootSecret,
+    record::{MemberRole, NoBookStatement},
     time::Timestamp,
 };
 
@@ -29,6 +34,26 @@ fn build_entry(scenario: &Scenario, number: u128, byte_count: usize) -> HoldEntr
         version: 0,
         expires_at: scenario.log.now.add_ms(100_000),
         ciphertext: vec![0; byte_count].into(),
+    }
+}
+
+pub fn write_large_entries(log: &mut TestLog, numbers: std::ops::Range<u128>) {
+    for numbers in Vec::from_iter(numbers).chunks(1000) {
+        let entries = numbers.iter().map(|number| HoldEntry {
+            key: number.to_be_bytes(),
+            version: 0,
+            expires_at: log.now.add_ms(100_000),
+            ciphertext: vec![0; MAX_HOLD_ENTRY_BYTES].into(),
+        });
+        let (register, entries) = (Box::default(), entries.collect());
+        log.append_entry(
+            1,
+            &[Command::WriteHolds {
+                bank: BANK,
+                register,
+                entries,
+            }],
+        );
     }
 }
 
@@ -99,20 +124,11 @@ fn no_row_is_leased_with_the_vote_of_an_agent_that_the_log_has_fenced() {
 #[test]
 fn full_shard_refuses_the_claims_of_a_large_bank_and_still_stores_its_changes() {
     let mut scenario = Scenario::new();
-    let write_entries = |scenario: &mut Scenario, numbers: std::ops::Range<u128>| {
-        let entries = numbers.map(|number| build_entry(scenario, number, MAX_HOLD_ENTRY_BYTES));
-        let (register, entries) = (Box::default(), entries.collect());
-        scenario.apply_command(Command::WriteHolds {
-            bank: BANK,
-            register,
-            entries,
-        });
-    };
-    (0..64).for_each(|index| write_entries(&mut scenario, index * 1000..(index + 1) * 1000));
+    write_large_entries(&mut scenario.log, 0..64_000);
     let (claim, state) = (build_claim(&scenario, u128::MAX, 0), &scenario.log.state);
     assert_eq!(state.check_claim(BANK, &claim), Err(ClaimRefusal::Full));
     assert_eq!(state.check_claim(BankId(BANK.0 + 1), &claim), Ok(()));
-    write_entries(&mut scenario, 64_000..64_001);
+    write_large_entries(&mut scenario.log, 64_000..64_001);
     assert_eq!(
         scenario.log.state.get_hold_table(BANK).entries.size(),
         64_001
@@ -158,4 +174,80 @@ fn step_of_the_clocks_deletes_no_entry_and_drops_no_write() {
         scenario.append_tick(1);
     }
     assert_eq!(scenario.log.state.get_hold_table(BANK).entries.size(), 2);
+}
+
+#[test]
+fn write_that_a_full_table_refuses_needs_no_log_entry() {
+    let mut scenario = Scenario::new();
+    let is_effective = |scenario: &Scenario, number, version| {
+        let entry = HoldEntry {
+            version,
+            ..build_entry(scenario, number, 160)
+        };
+        (scenario.log.state).is_hold_write_effective(BANK, &HoldRegister::default(), &[entry])
+    };
+    assert!(is_effective(&scenario, u128::MAX, 0));
+    write_large_entries(&mut scenario.log, 0..128_000);
+    assert!(!is_effective(&scenario, u128::MAX, 0));
+    assert!(is_effective(&scenario, 0, 1));
+}
+
+#[test]
+fn inquiry_only_bank_gets_no_claim_and_may_have_holds_until_its_report() {
+    let mut scenario = Scenario::new();
+    let secret = RootSecret::generate(&mut rand::rng());
+    scenario.log_record(5, |record| {
+        let statement = NoBookStatement::sign(record, BANK, &secret);
+        record.set_role(BANK, MemberRole::InquiryOnly(statement));
+    });
+    let (claim, state) = (build_claim(&scenario, 0, 0), &scenario.log.state);
+    assert_eq!(
+        state.check_claim(BANK, &claim),
+        Err(ClaimRefusal::InquiryOnly)
+    );
+    let record = state.get_record().unwrap().clone();
+    for (no_holds_revision, expected) in [(record.revision - 1, true), (record.revision, false)] {
+        scenario.apply_command(Command::WriteHolds {
+            bank: BANK,
+            register: HoldRegister {
+                no_holds_revision,
+                ..HoldRegister::default()
+            }
+            .into(),
+            entries: Vec::new(),
+        });
+        assert_eq!(
+            scenario.log.state.may_have_former_holds(&record, BANK),
+            expected
+        );
+    }
+}
+
+#[test]
+fn page_of_a_recovered_table_shows_which_entries_the_backup_has_had() {
+    let mut scenario = Scenario::new();
+    write_large_entries(&mut scenario.log, 0..3);
+    scenario.apply_command(Command::StartEpoch {
+        recovery_id: 9,
+        keeps_live_jobs: false,
+    });
+    write_large_entries(&mut scenario.log, 3..5);
+    let request = HoldSync {
+        cursor: Some(HoldCursor::default()),
+        ..HoldSync::default()
+    };
+    let page = (scenario.log.state.get_hold_table(BANK)).read_page(
+        &request,
+        9,
+        Timestamp(0),
+        Timestamp(0),
+    );
+    let fork = HoldCursor {
+        recovery_id: 0,
+        entry_number: 3,
+    };
+    assert_eq!(
+        (page.fork, page.inherited_count, page.entries.len()),
+        (fork, 3, 5)
+    );
 }

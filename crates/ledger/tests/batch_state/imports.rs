@@ -16,7 +16,10 @@ use bulwark_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{BANK, GROUPS, Scenario};
+use crate::{
+    holds::write_large_entries,
+    support::{BANK, GROUPS, Scenario},
+};
 
 const SOURCE: ShardId = ShardId(1);
 const HEIR: ShardId = ShardId(0);
@@ -202,6 +205,14 @@ fn import_source(source: &Source) -> (TestLog, u64) {
     }
     let (base, _) = heir.state.find_import(SOURCE).unwrap();
     (heir, base)
+}
+
+#[test]
+fn heir_of_two_full_tables_of_holds_still_stores_fundings() {
+    let (mut heir, _) = import_source(&Source::create());
+    write_large_entries(&mut heir, 0..128_000);
+    write_large_entries(&mut heir, 128_000..128_001);
+    assert_eq!(heir.state.get_hold_table(BANK).entries.size(), 128_001);
 }
 
 /// Applies both commands of retention to all entries of the history with `base`, and returns the first that stays.

@@ -111,6 +111,12 @@ impl ClusterRecord {
         (self.members.get(&bank)).map_or(&MemberRole::Inactive, |member| &member.role)
     }
 
+    /// If `bank` is inquiry-only, returns the revision that has ended its role as a lender, or 0 if it has never been one.
+    pub fn get_inquiry_only_revision(&self, bank: BankId) -> Option<u64> {
+        let member = self.members.get(&bank)?;
+        matches!(member.role, MemberRole::InquiryOnly(_)).then_some(member.lender_until)
+    }
+
     /// Gives `bank` that `role` from this revision on.
     pub fn set_role(&mut self, bank: BankId, role: MemberRole) {
         let member = self.members.entry(bank).or_default();
@@ -125,7 +131,7 @@ impl ClusterRecord {
         member.role = role;
     }
 
-    /// Returns the banks that a consortium-wide check asks in a shard. A majority of its operators have
+    /// Returns the banks whose books a consortium-wide check asks in a shard. A majority of its operators have
     /// installed `approved_revision` or a later one, and its leader's operator has installed `topology`.
     pub fn list_asked_banks(
         &self,

@@ -618,13 +618,10 @@ async fn run_life_cycles(world: &Rc<World>, has_recoveries: bool) -> Result<usiz
     run.history.borrow().check_order(healed_at, has_recoveries)
 }
 
-fn run_seeds(has_recoveries: bool, retention_ms: Option<u64>) {
+fn run_seeds(has_recoveries: bool) {
     let run_seed = |seed: u64| {
         let (agent_count, shard_count) = (1 + seed % 3, 1 + seed / 3 % 3);
-        let test = async |world: &Rc<World>| {
-            world.retention_ms.set(retention_ms);
-            run_life_cycles(world, has_recoveries).await
-        };
+        let test = async |world: &Rc<World>| run_life_cycles(world, has_recoveries).await;
         run_world(seed, agent_count as u8, shard_count as u16, test)
             .map_err(|error| format!("seed {seed}: {error}"))
     };
@@ -640,15 +637,10 @@ fn run_seeds(has_recoveries: bool, retention_ms: Option<u64>) {
 
 #[test]
 fn every_answer_and_vote_fits_one_order_of_a_holds_changes() {
-    run_seeds(false, None);
-}
-
-#[test]
-fn no_outcome_that_a_shard_stores_breaks_the_order_of_a_holds_changes() {
-    run_seeds(false, Some(60_000));
+    run_seeds(false);
 }
 
 #[test]
 fn no_recovery_of_a_shard_breaks_the_order_of_a_holds_changes() {
-    run_seeds(true, None);
+    run_seeds(true);
 }
