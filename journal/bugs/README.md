@@ -36,6 +36,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [STALL10: a restart of one of a policy's three holders expires checks (open)](restart-of-third-policy-holder.md)
 - [An agent that returned after nine days revived a deleted hold](returning-agent-revives-closed-hold.md)
 - [The removal of a shard failed the lookups in flight](shard-removal-fails-lookups.md)
+- [A refused claim returned after a recovery](refused-claim-returns-after-recovery.md)
 - [A vote missed a hold, because one copy was trusted](single-copy-misses-hold.md)
 - [A vote honoured a deletion that was then undone](undone-deletion-leaves-gap.md)
 

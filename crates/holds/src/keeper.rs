@@ -108,6 +108,8 @@ struct State {
     /// The number of the last write that has succeeded. It has all that earlier ones had.
     durable_write_count: u64,
     write_error: Option<String>,
+    /// The ledger time at which this agent has last seen a fence or a shard's history take effect.
+    fences_changed_at: Timestamp,
     /// The epoch in which the outcomes of all claims were last looked up.
     settled_epoch: Option<u64>,
     /// The histories that are restored once their outboxes are empty.
@@ -262,6 +264,7 @@ impl HoldKeeper {
             write_count: 0,
             durable_write_count: 0,
             write_error: None,
+            fences_changed_at: Timestamp(0),
             settled_epoch: None,
             restoring_histories: BTreeSet::new(),
             restoration_error: None,

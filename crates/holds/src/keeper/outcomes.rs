@@ -85,6 +85,13 @@ impl HoldKeeper {
         // A fenced sibling can have the claim, and join before the deadline.
         if !self.has_every_sibling(host) {
             self.commit_changes(host, &claims).await?;
+            // It can also return after the withdrawal's removal and a recovery, which leaves no proof.
+            let arrival_time = claim.deadline.subtract_ms(claim.timeout_ms.into());
+            if self.state.lock().fences_changed_at >= arrival_time {
+                let claims = [claim.with_state(ClaimState::Declined)];
+                self.merge_claims(&claims);
+                self.replicate_claims(host, &claims).await?;
+            }
         }
         Ok(())
     }

@@ -41,15 +41,17 @@ pub(super) fn list_stored_forms(
     let is_withdrawn = claim.state == ClaimState::Withdrawn;
     let is_restoring = (membership.list_unrestored_histories()).any(|lost| lost.table.0 == shard);
     // No agent knows which heir has the table of a retired shard.
-    let may_be_lost = |id| is_restoring && (id == shard || membership.is_retired(id));
+    let may_have_table_of = |id| id == shard || membership.is_retired(id);
+    let may_be_lost = |id| is_restoring && may_have_table_of(id);
+    let is_copy_shard = claim.copy_shard.is_none_or(may_have_table_of);
     let mut forms = Vec::new();
-    if is_withdrawn {
-        // It replaces the copy, which would otherwise stay for the whole time to live.
-        if claim.shard != shard && claim.copy_shard.is_none_or(|id| id == shard) {
+    if claim.shard == shard && claim.recovery_id == recovery_id {
+        // Only its admission writes it.
+    } else if is_withdrawn {
+        // It replaces each copy, which would otherwise stay for the whole time to live. A restoration writes one too.
+        if is_copy_shard || may_have_table_of(claim.shard) {
             forms.push(claim.clone());
         }
-    } else if claim.shard == shard && claim.recovery_id == recovery_id {
-        // Only its admission writes it.
     } else if claim.shard == shard || may_be_lost(claim.shard) {
         forms.push(claim.without_change());
     } else {
@@ -57,8 +59,6 @@ pub(super) fn list_stored_forms(
             forms.push(claim.with_state(ClaimState::Submitted));
         }
         // The copy must not outlast the outcome of a claim whose own entry is lost with a retired shard.
-        let is_copy_shard =
-            (claim.copy_shard).is_none_or(|id| id == shard || membership.is_retired(id));
         if is_copy_shard && membership.has_lost_history((claim.shard, claim.recovery_id)) {
             forms.extend(Some(claim.without_change()).filter(|claim| claim.has_outcome()));
         }
@@ -293,7 +293,11 @@ impl HoldKeeper {
                     .filter(|history| history.table == (shard, page.cursor.recovery_id))
                     .for_each(|history| state.membership.record_restoration(history.origin));
             }
+            let fences = state.membership.get_complete_fences().clone();
             state.membership.record_page(shard, request_number, page);
+            if *state.membership.get_complete_fences() != fences {
+                state.fences_changed_at = page.time;
+            }
             let has_more_outcomes = is_stored && outcomes.len() == MAX_WRITTEN_ENTRY_COUNT;
             Some(match page.is_last && !has_more_outcomes {
                 true => Progress::Done {

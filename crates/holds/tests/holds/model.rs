@@ -259,6 +259,22 @@ fn find_expected_count(claim: &ClaimHistory, vote: &VoteHistory) -> Option<bool>
     }
 }
 
+/// Checks that agent 0 counts no further claim when it reads every shard again, after the removal of the withdrawn claims.
+async fn check_releases_are_stored(world: &Rc<World>, seed: u64) {
+    let former_indexes = world.get_process(0).cast_vote(0, &BORROWER_IDS, None).await;
+    world.skip_time(120_000);
+    sleep_ms(2000).await;
+    world.replace_file(0, Vec::new());
+    sleep_ms(5000).await;
+    let indexes = world.get_process(0).cast_vote(0, &BORROWER_IDS, None).await;
+    let (former_indexes, mut indexes) = (former_indexes.unwrap(), indexes.unwrap());
+    indexes.retain(|index| !former_indexes.contains(index));
+    assert!(
+        indexes.is_empty(),
+        "seed {seed}: claims {indexes:?} have returned"
+    );
+}
+
 /// Returns the number of pairs of a vote and a claim that it had to count.
 async fn run_model(world: &Rc<World>, seed: u64, has_recoveries: bool) -> usize {
     let model = Model::new(world, has_recoveries);
@@ -309,6 +325,7 @@ async fn run_model(world: &Rc<World>, seed: u64, has_recoveries: bool) -> usize 
             });
         }
     }
+    check_releases_are_stored(world, seed).await;
     let (history, mut counted_count) = (model.history.borrow(), 0);
     for vote in &history.votes {
         for (index, claim) in (0..).zip(&history.claims) {

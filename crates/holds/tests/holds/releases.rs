@@ -217,6 +217,73 @@ fn refusal_ends_a_claim_that_a_recovery_has_overtaken() {
     }
 }
 
+/// Checks that no agent counts a claim after the removal of the withdrawn ones, whatever it reads again.
+async fn check_release_is_stored(world: &Rc<World>) {
+    sleep_ms(120_000).await;
+    world.agents.borrow_mut().push(TestAgent::default());
+    world.restart_agent(2);
+    sleep_ms(10_000).await;
+    for index in 0..3 {
+        assert_eq!(world.get_process(index).count_cents(0).await, Some(0));
+    }
+}
+
+#[test]
+fn refusal_replaces_each_copy_that_a_recovery_or_a_retirement_has_made() {
+    for change in ["recover own shard", "retire copy shard"] {
+        run_world(0, 2, 3, async |world| {
+            let request = Request {
+                shard: 1,
+                ..build_request("h-1", 700)
+            };
+            let first = world.get_process(0);
+            let refused = first.place_claim(request).await.unwrap();
+            let recover_shard = || {
+                let log = world.shards.borrow()[1].clone();
+                world.recover_shard(1, &log);
+            };
+            // Only agent 1 sees the change before the refusal.
+            (world.blocked_calls.borrow_mut()).extend([1, 2].map(|id| (0, Node::Shard(id))));
+            match change {
+                "recover own shard" => recover_shard(),
+                _ => world.retire_shard(2, 0),
+            }
+            sleep_ms(1500).await;
+            (first.keeper.release_refused_claim(&first, refused.claim_id))
+                .await
+                .unwrap();
+            world.blocked_calls.borrow_mut().clear();
+            sleep_ms(120_000).await;
+            recover_shard();
+            check_release_is_stored(world).await;
+        })
+    }
+}
+
+#[test]
+fn deletion_ends_a_refused_attempt_that_a_stopped_sibling_has_kept_across_a_recovery() {
+    run_world(0, 2, 2, async |world| {
+        let request = Request {
+            request_id: Some(1),
+            ..build_request("h-1", 700)
+        };
+        let first = world.get_process(0);
+        let refused = first.place_claim(request).await.unwrap();
+        world.crash_agent(1);
+        (first.keeper.release_refused_claim(&first, refused.claim_id))
+            .await
+            .unwrap();
+        let log = world.shards.borrow()[0].clone();
+        world.recover_shard(0, &log);
+        sleep_ms(10_000).await;
+        first.run_check(request, Approved).await;
+        (first.keeper.delete_hold(&first, "h-1", false, None).await).unwrap();
+        sleep_ms(120_000).await;
+        world.restart_agent(1);
+        check_release_is_stored(world).await;
+    })
+}
+
 #[test]
 fn end_of_a_job_releases_the_other_claims_of_its_request() {
     for is_recovered in [false, true] {
