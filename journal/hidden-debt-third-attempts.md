@@ -32,3 +32,18 @@ Each expected failure in `csv_book/contract_tests.rs` builds a faulty file that 
 | KW8: a short and a long ID under two schemes | A row whose ID ends the requested one | Under Russian or Brazilian IDs those are two borrowers, who would get signed failures. Under one scheme the short form was padded, which is [fixed](bugs/short-id-is-zero-padded.md). |
 | KW9: a plain book that is cut at a line's end | It is a prefix of the previous file | A cut of a new export is not, and the repayment of the last loan is. A loss of over a tenth already needs a confirmation. |
 | KW9 | Trial clusters require the contract | That removes plain books, on which the documented trial relies. A deployment refuses them. |
+
+## A model review of these arguments
+
+A model that had written none of them read each argument against its test and the code. It ran only what it fixed.
+
+| Row | Verdict |
+|---|---|
+| KW2, a paused agent | Holds. The test's first check needs the sibling to answer while the first agent is silent, and its second needs it not to, on the same messages. |
+| KW2, a running agent | A cost, and no proof. Asking the sibling before each contribution would close the last request's gap, at a round trip for every check. A timeout would reopen it, and `book switch` closes it already. |
+| KW5 | Holds, but equal databases do not prove it: a follower also sees the log. The logs are equal too, since a job that stops after `DELETE` and one `INSERT` writes what a job does whose other loans were repaid. An agent that has seen the relation empty could wait for most of its former rows. That has no sign of the load's end, so it only narrows the fault, and was not built. |
+| KW6, the index | Did not hold. It was rejected because logging the `ctid` would not cover every case, although it covers each written row. [That is fixed](bugs/postgresql-damaged-index.md), and an unchanged row remains. |
+| KW6, the drill | Holds while a failover needs no operator: the primary is unreachable in both, and the promoted host is the same. |
+| KW7, KW8, KW9 | Hold: each faulty file is a correct book. The claim for a followed book's earlier export, that only an agent which never read the later one is misled, [did not](bugs/postgresql-followed-book-earlier-export.md#a-control-row-for-each-loan), and is fixed. |
+| SOURCE11 | Did not hold. A role without privileges cannot tell branches apart, but it can refuse, and a sum can be divided. [Fixed](bugs/postgresql-unit-of-one-branch.md#one-invariant-for-every-shape). |
+| SOURCE14 | Holds. The same row is a correct ID and a rounded one, so a nearby check either fails or can hide debt. Refusing the book gives no wrong answer, but 20 million random IDs have about 20 such rows. `has_exact_ids` supplies the missing fact. |

@@ -350,6 +350,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [RESULT23: after the loss of a root secret, listings answered 500 and a callback changed](new-root-secret-breaks-history.md)
 - [A key file without line breaks was written to the log](private-key-in-log.md)
 - [DEPLOY6: after `resync`, a retired key was accepted again](resync-readmits-retired-key.md)
+- [A slow read of a process's own files stopped its main thread](file-reload-blocks-main-thread.md)
 - [A running agent reloaded a retired root secret](retired-root-secret-reloaded.md)
 - [`rotate` made a group-readable file unreadable](rotate-drops-group-access.md)
 - [A root-secret rotation during an upgrade made every check expire](rotated-secret-stops-earlier-agent.md)

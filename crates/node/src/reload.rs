@@ -1,7 +1,8 @@
 //! Reloads files when they change: the topology, the policies, and all keys and certificates.
 //!
 //! Changes are found by polling metadata: Linux allows 128 inotify instances per user by default,
-//! and one machine may run 1,000 processes.
+//! and one machine may run 1,000 processes. After the first load, no file is touched on the runtime's thread,
+//! which answers the process's peers.
 
 use std::{
     fs,
@@ -16,7 +17,7 @@ use bulwark_types::{
     policy::PolicySet,
     topology::{KeyHistory, Topology},
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::FaultReport;
 
@@ -50,19 +51,15 @@ async fn poll_paths(
     mut fingerprints: Vec<Fingerprint>,
     mut topology: Option<watch::Receiver<Arc<Topology>>>,
     report: FaultReport,
-    mut reload: impl FnMut() -> Result<()>,
+    reload: impl Fn() -> Result<()> + Send + 'static,
 ) {
     let mut has_failed = false;
-    loop {
-        let has_new_topology = tokio::select! {
-            () = tokio::time::sleep(POLL_INTERVAL) => false,
-            Some(()) = async { topology.as_mut()?.changed().await.ok() } => true,
-        };
+    let mut poll = move |has_new_topology: bool| {
         let has_changed = std::mem::replace(&mut fingerprints, read_fingerprints(&paths))
             != fingerprints
             || has_new_topology;
         if !has_changed && !has_failed {
-            continue;
+            return;
         }
         let cause = reload().err().map(|error| format!("{error:#}"));
         has_failed = cause.is_some();
@@ -74,6 +71,21 @@ async fn poll_paths(
                 report.set_cause(None);
             }
         }
+    };
+    loop {
+        let has_new_topology = tokio::select! {
+            () = tokio::time::sleep(POLL_INTERVAL) => false,
+            Some(()) = async { topology.as_mut()?.changed().await.ok() } => true,
+        };
+        let run_poll = move || {
+            poll(has_new_topology);
+            poll
+        };
+        // It fails only if the runtime is shutting down, since a panic ends the process.
+        let Ok(returned) = spawn_blocking(run_poll).await else {
+            return;
+        };
+        poll = returned;
     }
 }
 

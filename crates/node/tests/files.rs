@@ -6,7 +6,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_node::{ConfigFile, NodeContext, convert_toml, parse_toml};
+use bulwark_node::{
+    ConfigFile, NodeContext, Readiness, convert_toml, parse_toml, reload_on_change,
+};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{
     certificates::{Authority, compute_key_digest, generate_key_and_request},
@@ -408,4 +410,27 @@ async fn data_directory_of_another_cluster_is_refused() {
         error.contains("holds the data of another cluster"),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn blocked_reload_stops_no_other_task() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file");
+    let (event_sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let (release_sender, releases) = std::sync::mpsc::channel();
+    let changed_path = path.clone();
+    let load_file = move || {
+        if changed_path.exists() {
+            event_sender.send("started")?;
+            let release = releases.recv_timeout(Duration::from_secs(10));
+            event_sender.send(release.unwrap_or("timed out"))?;
+        }
+        Ok(())
+    };
+    let report = Readiness::default().build_report("file");
+    reload_on_change(vec![path.clone()], None, report, load_file, |(), ()| {}).unwrap();
+    fs::write(path, "changed").unwrap();
+    assert_eq!(events.recv().await, Some("started"));
+    release_sender.send("released").unwrap();
+    assert_eq!(events.recv().await, Some("released"));
 }
