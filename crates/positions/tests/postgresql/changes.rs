@@ -336,6 +336,22 @@ fn row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once() {
     }
 }
 
+#[test]
+fn index_whose_function_needs_a_search_path_causes_no_snapshot() {
+    let server = start_logging_server();
+    server.run_sql(
+        "DELETE FROM loans; CREATE FUNCTION get_zero() RETURNS int IMMUTABLE RETURN 0;
+         CREATE FUNCTION shift_id(bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + get_zero(); END';
+         CREATE INDEX ON loans (shift_id(id)); INSERT INTO loans VALUES (1, '200000001', 1, 1)",
+    );
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    let snapshot_count = count_snapshots(&server);
+    server.run_sql(NEW_LOAN);
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    assert_eq!(count_snapshots(&server), snapshot_count);
+}
+
 /// Returns a server with two entries of [`NEW_LOAN`], of which the index lacks that of 700.
 fn start_server_with_damaged_index() -> Server {
     let server = start_joined_server("(loan)");

@@ -115,13 +115,18 @@ BEGIN
             LATERAL (SELECT '(' || pg_get_indexdef(indexrelid, number + 1, false) || ')'
                 || coalesce(' COLLATE ' || nullif(indcollation[number], 0)::regcollation, '')) AS index_column (expression)
         ) AS index_columns
-        WHERE column_count = indnkeyatts AND has_table_privilege(indrelid, 'SELECT') AND NOT row_security_active(indrelid) AND EXISTS (
+        WHERE column_count = indnkeyatts AND EXISTS (
             SELECT FROM (VALUES (-1, '{}'::text[]){key_columns}) AS keys (table_index, column_names)
             WHERE keys.table_index = written.table_index AND column_names <@ ARRAY(
                 SELECT quote_ident(attname) COLLATE "default" FROM pg_attribute WHERE attrelid = indrelid AND attnum > 0
                     AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR strpos(indexprs, ':varattno ' || attnum || ' ') > 0)))
     LOOP
-        EXECUTE checked.query INTO is_damaged USING checked.row_ids;
+        BEGIN
+            EXECUTE checked.query INTO is_damaged USING checked.row_ids;
+        EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+            -- The index calls a function that needs the writer's search_path, or its partition has another owner.
+            is_damaged := false;
+        END;
         IF is_damaged THEN RETURN checked.name; END IF;
     END LOOP;
     RETURN NULL;
