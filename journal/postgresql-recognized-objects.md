@@ -39,6 +39,8 @@ A half-loaded, stale or omitted table has none: `hidden_debt::faults_that_the_to
 | Confirm a fall of 10%, as for a file | It misses the last tenth of a load, and stops the consortium at each sale of a portfolio. |
 | Refuse a table without a recent write | A bank that books nothing at a weekend is then missing. |
 
+The patches `book-ignores-*` and `book-trigger-caches-columns` in `tests/mutations` revert the five fixes. With its default seed, the seeded test of `migrations` failed at the step for each.
+
 ## Leads
 
 | Lead | Result |

@@ -10,10 +10,10 @@ KW6, a known limit, from an independent model tester's list.
 
 **Fix.** The trigger logs each written row's table and `ctid`. A read takes the row from that position, and looks it up by every B-tree or hash index that has all columns of a key, with the index's own predicate, operators and collations. A miss causes a snapshot, and the log names the index.
 That replaces the lookup of `loan_id`, the test of its plan, and the search for former tables. The position is a prefix of the logged key, since a new column would stop a subscriber that has the former table.
-An index with only some columns of a key is not checked: one on a branch office would read all its loans for each written row.
+An index with only some columns of a key is not checked: one on a branch office would read all its loans for each written row. Nor is one whose query the log's owner cannot run, as if its function needs the writer's `search_path`.
 
 **Tests.** `changes::loan_that_a_damaged_partial_index_lacks_counts_at_once` was the expected failure, and now also runs beside a primary key. `row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once` has five kinds of index, and correct rows that cause no snapshot.
 
-**Cost.** A read with changes plans one query for each such index of each written table or partition. Several writes of one row in a transaction are several entries. Until `REINDEX`, each write past the index is a reload.
+**Cost.** A read with changes plans one query for each such index of each written table or partition. For one loan and two indexes that took 1.3 ms of a read's 1.6 ms, on an oversubscribed core. Several writes of one row in a transaction are several entries. Until `REINDEX`, each write past the index is a reload.
 
 **What remains.** SQL cannot name an index, so of two with equal columns and predicates only the planner's choice is checked, which is also the view's. No entry names an unchanged row, and a read gets the same bytes if that row does not exist. Only a scan finds it: `unchanged_row_that_a_damaged_index_lacks_counts_at_once` is the expected failure.

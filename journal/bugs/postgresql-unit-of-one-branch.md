@@ -35,5 +35,5 @@ This deleted the page samples, the second samples, the table's own branch, the o
 **Tests.** The three expected failures of `units` pass. `union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit` has 13 shapes, each with a right and a wrong unit. It replaces two cases of `joined_union_that_supplies_no_whole_balance_needs_no_means`, which accepted a book with the rows of a wrong unit.
 Two tests that expected a note for a missing privilege now expect the refusal.
 
-**Cost.** A `UNION` book is read twice, and takes 20 to 40 more bytes a loan. For two branches of 2 million loans, a snapshot took 10.1 to 11.1 s instead of 2.2 to 3.2 s without the check, in three alternating runs on four oversubscribed cores, before the amounts' parser was made cheaper. A read of one changed loan took 2 ms with 2 branches, 5 ms with 16 and 25 ms with 64, and a connection's first read up to 0.5 s.
+**Cost.** A `UNION` book is read twice, and takes 20 to 40 more bytes a loan. For two branches of 2 million loans, a snapshot took 9.3 to 11.6 s instead of 3.0 to 4.6 s without the check, in three alternating runs of a development build on four oversubscribed cores. No function had over 6% of the profile. It was not measured on idle cores. A read of one changed loan took 2 ms with 2 branches, 5 ms with 16 and 25 ms with 64, and a connection's first read up to 0.5 s.
 A summed `UNION` of principal and fees needs means for the fees once ten loans have more fees than principal. A changed `UNION` view needs the change log's SQL again. A wrong unit in the smaller term of a sum equals a fee, and stays a limit.
