@@ -21,4 +21,5 @@ forbids one to another user's file.
 
 ## Cost
 
-A crash between the two renames leaves the current book in force, and the new one at `PATH.switching`.
+A crash between the two renames leaves the new book at `PATH.switching`. A model tester found that the repeat then failed with "No such file". It now stages that file again first, unless another one is staged:
+`switch_that_is_killed_between_its_renames_can_be_repeated`.

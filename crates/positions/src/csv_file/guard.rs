@@ -153,6 +153,7 @@ impl BookGuard {
         check_version: impl FnOnce(BookVersion) -> anyhow::Result<()>,
     ) -> anyhow::Result<Option<BookVersion>> {
         let path = get_staged_path(&self.config.path);
+        (self.undo_incomplete_switch()).map_err(|error| CsvError::new(&path, error))?;
         let version = FileVersion::read(&path)?;
         let report = read_json_file::<StagingReport>(&self.report_path).ok();
         let confirmation_version = FileVersion::find(&self.confirmation_path);
@@ -183,6 +184,15 @@ impl BookGuard {
         Ok(is_renamed.then_some(book_version))
     }
 
+    /// Stages the file of a switch that has ended after its first rename, unless another one is staged.
+    fn undo_incomplete_switch(&self) -> io::Result<()> {
+        let staged_path = get_staged_path(&self.config.path);
+        match self.switching_path.exists() && !staged_path.exists() {
+            true => fs::rename(&self.switching_path, &staged_path),
+            false => Ok(()),
+        }
+    }
+
     /// Durably renames the staged file over the current one, and returns `true`, if it still has `version`.
     pub(super) fn rename_staged_file(&self, version: FileVersion) -> io::Result<bool> {
         let staged_path = get_staged_path(&self.config.path);
@@ -194,9 +204,7 @@ impl BookGuard {
             true => fs::rename(&self.switching_path, &self.config.path),
             false => Ok(()),
         };
-        if self.switching_path.exists() && !staged_path.exists() {
-            fs::rename(&self.switching_path, &staged_path)?;
-        }
+        self.undo_incomplete_switch()?;
         result?;
         fs::File::open(get_directory(&staged_path))?.sync_all()?;
         Ok(is_unchanged)

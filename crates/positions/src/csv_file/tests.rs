@@ -987,6 +987,26 @@ async fn activated_book_answers_through_its_switch_but_not_after_another_replace
     }
 }
 
+#[tokio::test]
+async fn switch_that_is_killed_between_its_renames_can_be_repeated() {
+    let fixture = build_deployed_fixture();
+    let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
+    export_book(path, 1, 2);
+    let (file, guard) = (fixture.open_file().unwrap(), fixture.build_guard());
+    file.get_book().await.unwrap();
+    let as_of = export_book(&staged_path, 2, 1);
+    file.source.update_staged_book();
+    fs::rename(&staged_path, &guard.switching_path).unwrap();
+
+    let version = (0..2).find_map(|_| {
+        file.source.update_staged_book();
+        guard.switch_to_staged_book(|_| Ok(())).unwrap()
+    });
+    assert_eq!(version.unwrap().as_of, as_of);
+    assert_eq!(file.get_book().await.unwrap().get_version().as_of, as_of);
+    assert!(!staged_path.exists() && !guard.switching_path.exists());
+}
+
 /// An agent of 1ae7cd0 wrote these files after it had accepted `build_rows(100)` and then `build_rows(101)`.
 #[test]
 fn baseline_and_history_of_1ae7cd0_still_apply() {
