@@ -1,5 +1,6 @@
 //! The consortium's authority: it issues certificates and the revisions of the topology.
 
+mod creation;
 mod issuer;
 mod keys;
 mod members;
@@ -26,6 +27,7 @@ use bulwark_types::{
 };
 
 use self::{
+    creation::Creation,
     keys::{check_secret_lines, record_lost_secret},
     record::activate_first_policy,
 };
@@ -63,7 +65,8 @@ fn check_bank_count(previous_count: usize, topology: &Topology) -> Result<(), De
 }
 
 impl Authority {
-    /// Generates a CA in the empty or missing `directory`, and publishes the first topology.
+    /// Generates a CA in `directory`, and publishes the first topology. The directory must be empty, missing, or
+    /// left by an interrupted call.
     ///
     /// `requests` must match the processes of `plan`. Each shard gets a part of the job IDs in
     /// proportion to its groups.
@@ -99,7 +102,7 @@ impl Authority {
         topology.validate_guest_supply()?;
         check_bank_count(0, &topology)?;
 
-        files::create_empty_directory(directory)?;
+        let creation = Creation::begin(directory)?;
         files::write_file(
             &directory.join(CA_KEY_FILE),
             &issuer.key_pem,
@@ -115,11 +118,13 @@ impl Authority {
             activate_first_policy(record, policy);
             Ok(certificates)
         })?;
+        creation.finish()?;
         Ok(authority)
     }
 
     /// Opens the authority in `directory`.
     pub fn open(directory: &Path) -> Result<Self, DeployError> {
+        creation::check_finished(directory)?;
         pem_file::read_keys(&directory.join(CA_KEY_FILE))?;
         Ok(Self::locate(directory))
     }

@@ -5,8 +5,12 @@ use std::fs;
 use bulwark_deploy::{LocalCluster, PARENT_PID_VARIABLE};
 use bulwark_node::DATA_LINK;
 
-use crate::support::{
-    Workspace, assert_refused, build_command, build_small_options, run_successfully, wait_until,
+use crate::{
+    declared_recovery::{RUNBOOK, copy_directory},
+    support::{
+        TIMEOUT, Workspace, assert_refused, build_command, build_small_options, connect_desk,
+        desk::build_request, parse_node, run_successfully, wait_until,
+    },
 };
 
 #[test]
@@ -56,4 +60,82 @@ async fn install_refuses_a_fork_of_the_record_in_the_directory_of_the_last_start
 
     start_worker("").await;
     run_successfully(&directory, install).await;
+}
+
+#[tokio::test]
+async fn runbook_resyncs_an_authority_whose_lost_revision_a_running_unit_has_fetched() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let directory = cluster.get_directory();
+    cluster.stop_process(parse_node("bank:bank-00")).await;
+    fs::rename(directory.join("bank-00/data"), directory.join("state")).unwrap();
+    let _agent = build_command(
+        directory,
+        "node --config bank-00/node.toml --data-directory state",
+    )
+    .env(PARENT_PID_VARIABLE, std::process::id().to_string())
+    .stderr(std::process::Stdio::null())
+    .kill_on_drop(true)
+    .spawn()
+    .unwrap();
+    let read_record = |path: &str| {
+        let text = fs::read_to_string(directory.join(path).join("cluster-record.json")).ok()?;
+        serde_json::from_str::<serde_json::Value>(&text).ok()
+    };
+    let install_and_fetch_revision = async || {
+        run_successfully(directory, "install --bundle authority/public ledger-0-0").await;
+        wait_until("the agent has fetched the revision", async || {
+            read_record("state") == read_record("authority/public")
+        })
+        .await;
+    };
+    copy_directory(&directory.join("authority"), &directory.join("old"));
+    run_successfully(
+        directory,
+        "authority deactivate bank-02 --directory authority",
+    )
+    .await;
+    install_and_fetch_revision().await;
+    fs::rename(directory.join("authority/public"), directory.join("public")).unwrap();
+    fs::remove_dir_all(directory.join("authority")).unwrap();
+    fs::rename(directory.join("old"), directory.join("authority")).unwrap();
+    run_successfully(directory, "authority drain 1 --directory authority").await;
+
+    let (_, section) =
+        (RUNBOOK.split_once("## If the authority's directory is rolled back")).unwrap();
+    let blocks = Vec::from_iter(section.split("```"));
+    let (_, error) = blocks[1].trim().split_once(", which is in use").unwrap();
+    assert_refused(
+        directory,
+        "install --bundle authority/public bank-00",
+        &[error],
+    )
+    .await;
+    let names = Vec::from_iter(cluster.get_topology().list_endpoints().map(|(node, _)| {
+        let path = cluster.get_process_directory(node).path;
+        path.file_name().unwrap().display().to_string()
+    }));
+    for line in blocks[3].strip_prefix("sh\n").unwrap().lines() {
+        let command = line.split('#').next().unwrap().trim();
+        let arguments = command.strip_prefix("bulwark ").unwrap();
+        run_successfully(
+            directory,
+            &arguments.replace("/etc/bulwark/NAME...", &names.join(" ")),
+        )
+        .await;
+    }
+
+    run_successfully(directory, "authority drain 1 --directory authority").await;
+    install_and_fetch_revision().await;
+    let record = &read_record("state").unwrap()["record"];
+    assert_eq!(record["members"]["bank-02"]["role"], "inactive");
+    assert_eq!(record["draining_groups"], serde_json::json!([1]));
+    cluster
+        .wait_until_process_ready(parse_node("bank:bank-00"), TIMEOUT)
+        .await
+        .unwrap();
+    let mut request = build_request("b-780000000");
+    request["contributors"] = serde_json::json!(["bank-01"]);
+    let job = connect_desk(&cluster).run_check("key", &request).await;
+    assert!(job.verdict.unwrap().approved);
 }

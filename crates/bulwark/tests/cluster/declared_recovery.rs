@@ -27,7 +27,7 @@ use crate::support::{
     webhook::Webhook,
 };
 
-const RUNBOOK: &str = include_str!("../../../../docs/operators/recovery.md");
+pub const RUNBOOK: &str = include_str!("../../../../docs/operators/recovery.md");
 
 fn list_replicas() -> [NodeId; 5] {
     [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")))
