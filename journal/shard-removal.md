@@ -30,5 +30,5 @@ The process tests import a few hundred jobs. The rate of 10,000 jobs/s is a limi
 
 ## What is not transferred
 
-The shard's records of books are dropped, since a switch has needed every shard. Its counters in `/v1/cluster` are dropped too. Agents go on asking the heir about keys of the former slots, even after retention has removed
-every imported job; the directory has the count that would end this.
+The shard's records of books are dropped, since a switch has needed every shard. Its counters in `/v1/cluster` are dropped too. Agents ask the heir about keys of the former slots
+[until it has none of the imported jobs](bugs/removal-leaves-lookups-and-drops-counters.md).

@@ -335,6 +335,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Keys, secrets and certificates
 
+- [A dishonest authority can substitute the workers' keys (KS5, open)](authority-substitutes-worker-keys.md)
 - [A damaged `cluster.json` put the leading digits of a token into an error](damaged-manifest-quotes-token-digits.md)
 - [DEPLOY7 and KO7: a revoked token kept working at a ready agent](failed-reload-keeps-revoked-token.md)
 - [LEAK27: a bank's first root secret stays useful to its thief](first-root-secret-stays-useful.md)
@@ -437,6 +438,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [`--status` accepted a shard or a bank without a policy in force](status-ignores-policies-of-joining-processes.md)
 - [Removing a stopped bank refused other banks' checks](stopped-bank-removal-refuses-checks.md)
 - [During a rollout, a submitter could choose whether a bank counted](submitter-omits-joining-bank.md)
+- [A shard's removal dropped a pending redelivery (KO4)](removal-drops-redelivery.md)
+- [A shard's removal left needless lookups, and drops its counters (KO8, partly open)](removal-leaves-lookups-and-drops-counters.md)
 - [A slot move of a rolled-back authority cannot be abandoned (KL9, partly open)](taken-slot-move-cannot-be-abandoned.md)
 - [A replica without ledger time stopped its shard](unconfirmed-gap-stops-shard.md)
 - [The upgrade's preparations broke the running agent of b509b2b](upgrade-steps-break-running-agent.md)

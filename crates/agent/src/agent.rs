@@ -156,6 +156,31 @@ impl Agent {
             .get_holder(self.topology.borrow().get_job_shard(job_id))
     }
 
+    /// Puts the callback of the terminal job with `job_id` into an outbox that outlasts the removal of its shard.
+    pub async fn redeliver_callback(
+        &self,
+        job_id: JobId,
+    ) -> Result<Option<JobRecord>, LedgerError> {
+        let shard = self.find_job_shard(job_id)?;
+        let redeliver_at_heir = async || {
+            let retirement = self.get_record().retirements.get(&shard.id).cloned();
+            match retirement {
+                Some(retirement) => {
+                    let heir = self.shards.get_holder(retirement.heir)?;
+                    heir.ledger.redeliver_callback(job_id).await
+                }
+                None => Ok(None),
+            }
+        };
+        if let Some(record) = redeliver_at_heir().await? {
+            return Ok(Some(record));
+        }
+        let record = shard.ledger.redeliver_callback(job_id).await?;
+        // A heir that still lacks the job has yet to ask for the page with this redelivery.
+        redeliver_at_heir().await?;
+        Ok(record)
+    }
+
     /// Reads the job with `job_id`, without waiting for its end.
     pub async fn fetch_job(&self, job_id: JobId) -> Result<Option<JobRecord>, LedgerError> {
         let shard = self.get_topology().get_job_shard(job_id);

@@ -22,8 +22,14 @@ impl Agent {
             return Err(LedgerError::NewerKey(origin.revision));
         }
         let get_min_revision = |id| {
-            let view = (self.shards.get(id).ok()).and_then(|shard| shard.get_newest_view());
-            (view.map_or(0, |view| view.min_slot_revision)).max(origin.revision)
+            let holder = record.find_holder(id);
+            let view = (self.shards.get(holder).ok()).and_then(|shard| shard.get_newest_view());
+            let revision = match view {
+                Some(view) if holder == id => view.min_slot_revision,
+                Some(view) if view.empty_imports.contains(&id) => u64::MAX,
+                _ => 0,
+            };
+            revision.max(origin.revision)
         };
         let route = record.slots.route_key(key.id, get_min_revision);
         self.find_job_shard(route.submission_id).map(|_| route)

@@ -55,6 +55,8 @@ pub struct ShardView {
     /// `clock` continues its time.
     expiry_clock: ExpiryClock,
     pub min_slot_revision: u64,
+    /// The shards whose imports are complete, and have no job left.
+    pub empty_imports: Vec<ShardId>,
     /// The shard has logged every slot move up to this revision.
     pub logged_slot_revision: u64,
     pub configuration: Arc<ShardConfiguration>,
@@ -217,6 +219,10 @@ impl Shard {
             clock,
             expiry_clock: directory.expiry_clock,
             min_slot_revision: directory.min_slot_revision,
+            empty_imports: (directory.imports.iter())
+                .filter(|(_, import)| import.is_complete && import.entry_count == 0)
+                .map(|(&id, _)| id)
+                .collect(),
             logged_slot_revision,
             configuration,
             has_pending_policy: (directory.policies.values())

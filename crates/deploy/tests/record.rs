@@ -3,7 +3,7 @@
 
 use std::{fs, path::Path, process::Command};
 
-use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory};
+use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory, ProcessPlan};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{BankId, GroupId, NodeId, ShardId},
@@ -295,5 +295,35 @@ fn resync_joins_two_branches_that_have_each_moved_slots() {
             .iter()
             .all(|holder| holder.offer_record(&record).is_ok()),
         "two branches with slot moves stay apart"
+    );
+}
+
+/// See `journal/bugs/authority-substitutes-worker-keys.md`.
+#[test]
+#[should_panic(expected = "KS5: a bank installs keys that their operators have never had")]
+fn bank_installs_no_worker_keys_that_the_authority_has_generated() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [agent, _]) = create_cluster(directory.path());
+    let topology = authority.bundle.read_topology().unwrap();
+    for index in 0..3 {
+        let name: NodeId = format!("worker:0:{index}").parse().unwrap();
+        let NodeId::Worker(id) = name else {
+            unreachable!()
+        };
+        let plan = ProcessPlan {
+            name,
+            address: topology.get_endpoint(name).unwrap().address.clone(),
+            listen_address: None,
+            admin_address: None,
+            operator: Some(topology.get_worker(id).unwrap().operator),
+            shard: ShardId(0),
+            agent: None,
+        };
+        let keys = ProcessDirectory::new(&directory.path().join("authority-keys"), name);
+        (authority.replace_process(&keys.create(&plan, None).unwrap())).unwrap();
+    }
+    assert!(
+        authority.bundle.install_into(&agent).is_err(),
+        "KS5: a bank installs keys that their operators have never had"
     );
 }

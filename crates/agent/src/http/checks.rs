@@ -323,6 +323,6 @@ pub async fn redeliver_callback(
         let detail = "the job is not terminal; its first callback is still to come";
         return Err(Problem::new(ProblemCode::JobNotTerminal, detail));
     }
-    let document = build_found_document(&agent, ledger.redeliver_callback(job_id).await?)?;
+    let document = build_found_document(&agent, agent.redeliver_callback(job_id).await?)?;
     Ok((StatusCode::ACCEPTED, Json(document)))
 }

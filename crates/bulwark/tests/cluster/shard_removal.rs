@@ -476,3 +476,96 @@ async fn rolled_back_heir_gives_up_no_shard_that_it_had_imported() {
     recover_shard(&cluster, 0, "later").await;
     assert_eq!(run_checks(&desk, "key").await, jobs);
 }
+
+#[tokio::test]
+async fn redelivery_from_after_the_import_outlasts_the_removal() {
+    let workspace = Workspace::acquire().await;
+    let webhook = Webhook::start().await;
+    let mut options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    options.set_callback_url(&webhook.url);
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, processes) = (connect_desk(&cluster), list_processes(&cluster, 1));
+    let (jobs, topology) = (run_checks(&desk, "key").await, cluster.get_topology());
+    let job_id = (jobs.iter().map(|job| job.job_id))
+        .find(|&id| topology.get_job_shard(id) == ShardId(1))
+        .unwrap();
+    let count_callbacks = || webhook.list_callbacks(job_id).len();
+    wait_until("the callback arrives", async || count_callbacks() > 0).await;
+    run_authority(&cluster, "retire-shard 1 --force").await;
+    install_selectively(&cluster, |_| true).await;
+    wait_for_import(&desk).await;
+
+    webhook.set_available(false);
+    let former_count = count_callbacks();
+    desk.redeliver_callback(job_id).await;
+    run_authority_when_ready(&cluster, "remove-shard 1").await;
+    stop_removed_shard(&cluster, std::slice::from_ref(&desk), 1, &processes).await;
+    webhook.set_available(true);
+    wait_until("the redelivery arrives", async || {
+        count_callbacks() > former_count
+    })
+    .await;
+}
+
+/// Starts `shard_count` shards, runs `prepare`, and removes shard 1, whose heir is shard 0.
+async fn start_and_remove_shard(
+    workspace: &Workspace,
+    shard_count: u16,
+    prepare: impl AsyncFnOnce(&Desk),
+) -> LocalCluster {
+    let options = ClusterOptions {
+        shard_count: Some(shard_count),
+        group_count: shard_count,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, processes) = (connect_desk(&cluster), list_processes(&cluster, 1));
+    prepare(&desk).await;
+    run_authority(&cluster, "retire-shard 1 --heir 0 --force").await;
+    install_selectively(&cluster, |_| true).await;
+    run_authority_when_ready(&cluster, "remove-shard 1").await;
+    stop_removed_shard(&cluster, &[desk], 1, &processes).await;
+    cluster
+}
+
+#[tokio::test]
+async fn keys_of_a_removed_shard_need_no_heir_that_has_none_of_its_jobs() {
+    let workspace = Workspace::acquire().await;
+    let cluster = start_and_remove_shard(&workspace, 3, async |_| {}).await;
+    let (desk, topology) = (connect_desk(&cluster), cluster.get_topology());
+    // The agent must no longer have a directory of shard 1 itself.
+    let agent = parse_node("bank:bank-00");
+    cluster.restart_process(agent).unwrap();
+    (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
+    // A third of the keys of shard 2 are from shard 1.
+    let mut keys = Vec::new();
+    for key in (0..60).map(|index| format!("b-7800000{index:02}")) {
+        let job = desk.run_check(&key, &build_request(&key)).await;
+        keys.extend((topology.get_job_shard(job.job_id) == ShardId(2)).then_some(key));
+    }
+    for node in list_processes(&cluster, 0) {
+        cluster.kill_process(node).unwrap();
+    }
+    assert!(keys.len() >= 10);
+    for key in keys {
+        let request = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
+        assert_eq!(request.send().await.unwrap().status(), 200, "{key}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "KO8: the removed shard's successes are not counted")]
+async fn count_of_successes_outlasts_the_removal_of_a_shard() {
+    let (workspace, mut job_count) = (Workspace::acquire().await, 0);
+    let prepare = async |desk: &Desk| job_count = run_checks(desk, "key").await.len() as u64;
+    let cluster = start_and_remove_shard(&workspace, 2, prepare).await;
+    let status: ClusterStatus = connect_desk(&cluster).fetch_json("/v1/cluster").await;
+    let totals = &status.shards[&ShardId(0)].as_ref().unwrap().totals;
+    assert!(
+        totals.succeeded_count >= job_count,
+        "KO8: the removed shard's successes are not counted"
+    );
+}
