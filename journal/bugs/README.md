@@ -527,6 +527,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## The ledger and its clocks
 
+- [On slow disks, the loss of the leader repeated elections for up to 9 s](slow-disks-repeat-elections.md)
 - [A step of one replica's clocks stopped ledger time (RESULT1)](clock-step-freezes-ledger-time.md)
 - [Corrected clocks left a shard frozen](corrected-clocks-freeze-shard.md)
 - [KL8: after a power loss, damage to the last frame loses it without notice](damaged-last-frame-is-undetected.md)

@@ -20,10 +20,10 @@ pub(crate) struct Competitors {
 
 impl Competitors {
     /// A competitor that can send but not receive asks forever, so it starts a new wait only rarely.
-    pub fn record_grant(&mut self, base_timeout: Duration, is_better: bool) {
+    pub fn record_grant(&mut self, candidate_timeout: Duration, is_better: bool) {
         if self
             .first_granted_at
-            .is_none_or(|instant| instant.elapsed() > base_timeout * 2)
+            .is_none_or(|instant| instant.elapsed() > candidate_timeout * 2)
         {
             (self.first_granted_at, self.is_any_better) = (Some(Instant::now()), false);
         }
@@ -58,13 +58,13 @@ impl Competitors {
     }
 
     /// Whether this replica must not start a pre-vote.
-    pub fn has_competitor(&self, base_timeout: Duration) -> bool {
+    pub fn has_competitor(&self, candidate_timeout: Duration) -> bool {
         self.first_granted_at
-            .is_some_and(|instant| instant.elapsed() < base_timeout)
+            .is_some_and(|instant| instant.elapsed() < candidate_timeout)
     }
 
     /// Whether this replica must abandon the pre-vote that it has started.
-    pub fn has_better_competitor(&self, base_timeout: Duration) -> bool {
-        self.is_any_better && self.has_competitor(base_timeout)
+    pub fn has_better_competitor(&self, candidate_timeout: Duration) -> bool {
+        self.is_any_better && self.has_competitor(candidate_timeout)
     }
 }

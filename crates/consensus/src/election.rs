@@ -58,8 +58,9 @@ fn compute_follower_timeout(shared: &Shared, vote: Vote, backoff_factor: u32) ->
     let (config, base_timeout) = (&shared.config, shared.get_base_timeout());
     let mut timeout = (shared.contacts.lock()).compute_timeout(config, base_timeout);
     if !vote.committed {
-        // An election in progress waits for disks.
-        timeout = timeout.max(config.election_timeout * backoff_factor);
+        // An election in progress waits for the candidate's disk, and then for those of its voters.
+        let write_duration = 2 * shared.estimate_ballot_write_duration();
+        timeout = timeout.max(config.election_timeout * backoff_factor + write_duration);
     }
     if shared.latencies.lock().is_slow() {
         // The others go first, even with the longest timeout that one late request gives them.
@@ -178,10 +179,10 @@ pub(crate) async fn raise_ballot(
 /// A candidate with a stalled disk could not store its vote, and would only delay the others.
 fn can_campaign(shared: &Shared) -> bool {
     let is_recovered = shared.leadership.lock().is_recovered;
-    let base_timeout = shared.get_base_timeout();
+    let candidate_timeout = shared.get_candidate_timeout();
     is_recovered
         && !shared.is_disk_stalled(shared.config.get_stall_timeout())
-        && !shared.competitors.lock().has_competitor(base_timeout)
+        && !shared.competitors.lock().has_competitor(candidate_timeout)
 }
 
 /// The epoch, which a peer's boot changes, and the mask of the peers that can vote.

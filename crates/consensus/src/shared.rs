@@ -186,6 +186,17 @@ impl Shared {
         self.config.compute_base_timeout(self.get_round_trip())
     }
 
+    /// Returns how long a replica with this one's disk can take to store a ballot: the write in progress,
+    /// that of [`crate::election::raise_ballot`], and its own.
+    pub fn estimate_ballot_write_duration(&self) -> Duration {
+        3 * (self.write_queue.get_last_write_duration()).min(self.config.get_stall_timeout())
+    }
+
+    /// Returns how long a candidate can take from its pre-vote to its request for votes.
+    pub fn get_candidate_timeout(&self) -> Duration {
+        self.get_base_timeout() + self.estimate_ballot_write_duration()
+    }
+
     /// Returns the timeout of a request that waits for no disk.
     pub fn get_request_timeout(&self) -> Duration {
         self.config.election_timeout + self.get_latency() * 2

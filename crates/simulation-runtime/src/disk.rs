@@ -26,6 +26,8 @@ pub struct DiskState {
     segment_writes: Vec<Vec<u8>>,
     /// Each operation takes a random time up to this.
     pub max_latency_ms: u64,
+    /// Added to that random latency.
+    pub added_latency_ms: u64,
     /// Whether writes fail.
     pub is_full: bool,
 }
@@ -72,6 +74,7 @@ impl SimulatedDisk {
         let state = DiskState {
             files: Files::from([(INTACT_MARKER.into(), Vec::new())]),
             max_latency_ms: 2,
+            added_latency_ms: 0,
             ..DiskState::default()
         };
         Self {
@@ -101,6 +104,7 @@ impl SimulatedDisk {
     ) -> BoxFuture<'static, io::Result<T>> {
         let (state, name) = (self.state.clone(), name.to_owned());
         let latency_ms = self.random.draw_in(0..=state.lock().max_latency_ms);
+        let latency_ms = latency_ms + state.lock().added_latency_ms;
         Box::pin(async move {
             sleep_ms(latency_ms).await;
             operation(&mut state.lock(), name).ok_or(io::ErrorKind::NotFound.into())

@@ -58,7 +58,7 @@ pub(crate) async fn run_pre_vote(
     let grants = replies.filter_map(std::future::ready).take(needed_count);
     let ballots: Vec<_> = grants.collect().await;
     let is_granted = ballots.len() == needed_count
-        && !(shared.competitors.lock()).has_better_competitor(shared.get_base_timeout());
+        && !(shared.competitors.lock()).has_better_competitor(shared.get_candidate_timeout());
     is_granted.then_some((state, ballots.into_iter().max()))
 }
 
@@ -93,7 +93,7 @@ pub(super) async fn answer_pre_vote(
         && !competitors.has_voted_against(base_timeout, candidate);
     if is_granted {
         let is_better = (request.last_log_id, candidate) > (state.last_log_id, own_index);
-        competitors.record_grant(base_timeout, is_better);
+        competitors.record_grant(shared.get_candidate_timeout(), is_better);
     }
     Ok(VoteResponse::new(state.vote, state.last_log_id, is_granted))
 }

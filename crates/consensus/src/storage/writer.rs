@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
@@ -29,12 +30,17 @@ enum Request {
     Compact(u64),
 }
 
-/// The start of the write in progress.
-type WriteStart = Arc<Mutex<Option<Instant>>>;
+#[derive(Default)]
+struct WriteTimes {
+    /// Of the write in progress.
+    start: Option<Instant>,
+    /// Of the last completed write.
+    duration: Duration,
+}
 
 /// The sending side of a [`LogWriter`]. Its backlog is bounded by `Config::max_log_bytes`.
 #[derive(Clone)]
-pub(crate) struct WriteQueue(mpsc::UnboundedSender<Request>, WriteStart);
+pub(crate) struct WriteQueue(mpsc::UnboundedSender<Request>, Arc<Mutex<WriteTimes>>);
 
 impl WriteQueue {
     pub fn write_records(&self, records: Vec<Record>, callback: IOFlushed<Types>) {
@@ -47,7 +53,11 @@ impl WriteQueue {
 
     /// Returns the start of the write in progress.
     pub fn get_write_start(&self) -> Option<Instant> {
-        *self.1.lock()
+        self.1.lock().start
+    }
+
+    pub fn get_last_write_duration(&self) -> Duration {
+        self.1.lock().duration
     }
 
     pub async fn flush_records(&self) -> io::Result<()> {
@@ -67,7 +77,7 @@ pub(crate) struct LogWriter {
     is_segment_closed: bool,
     ballot: Option<Ballot>,
     salt: u32,
-    write_start: WriteStart,
+    write_times: Arc<Mutex<WriteTimes>>,
 }
 
 impl LogWriter {
@@ -85,9 +95,9 @@ impl LogWriter {
             is_segment_closed: false,
             ballot,
             salt,
-            write_start: WriteStart::default(),
+            write_times: Arc::default(),
         };
-        let queue = WriteQueue(sender, writer.write_start.clone());
+        let queue = WriteQueue(sender, writer.write_times.clone());
         (writer, queue)
     }
 
@@ -154,11 +164,15 @@ impl LogWriter {
             data.resize(frame_bytes + padding_bytes, 0);
         }
         segment.file_bytes = segment.file_bytes.max(offset + data.len() as u64);
-        *self.write_start.lock() = Some(Instant::now());
+        let started_at = Instant::now();
+        self.write_times.lock().start = Some(started_at);
         self.disk
             .write_file(&segment.format_name(), offset, data.into())
             .await?;
-        *self.write_start.lock() = None;
+        *self.write_times.lock() = WriteTimes {
+            start: None,
+            duration: started_at.elapsed(),
+        };
         Ok(())
     }
 
