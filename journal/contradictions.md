@@ -4,7 +4,7 @@ An independent model listed them. Where the stronger statement is a promise of t
 
 | Number | Subject | Result |
 |---|---|---|
-| 1 | What removes a job | P1 names the forced removal too. A [restored heir](bugs/README.md#recoveries-and-backups) no longer loses the shard. |
+| 1 | What removes a job | P1 names the forced removal too. A [restored heir](bugs/restored-heir-loses-removed-shard.md) no longer loses the shard. |
 | 2 | Pauses break only P8 | The assumptions name `book switch`, since [no fix exists](hidden-debt-third-attempts.md) for a plain rename. Three lost leases are a known issue. |
 | 3 | A terminal state never changes | The assumptions say what three rolled-back disks and a lost root secret cost. The second result is a known issue. |
 | 4 | Ways to opt out of P11 | P11 lists all eight. |
@@ -13,7 +13,7 @@ An independent model listed them. Where the stronger statement is a promise of t
 | 7 | One hold counts the other | The statement names the loss of every copy. The wrong declines are fixed, or known issues. |
 | 8 | No submitter causes an absence | Both pages give the 250 ms. |
 | 9 | P8 with a slow member | The promise stays. Each exception is a known issue with an expected failure. |
-| 10 | Overload blames no bank, and refuses within 200 ms | The [rule for a slow bank](slow-banks.md) ended the 424. The late 429 is a known issue. |
+| 10 | Overload blames no bank, and refuses within 200 ms | The 424 has [its own entry](bugs/saturated-leader-blames-banks.md). The late 429 is a known issue. |
 | 11 | The targets of outages | The page states which are missed. |
 | 12 | The capacity | The README and the performance page have one commit's runs. |
 | 13 | An incomplete verdict is on time | Each page says how it counts. |
