@@ -11,3 +11,13 @@
 **Test.** `error_names_the_line_and_the_column`.
 
 **Cost.** A file that omits empty optional cells at the end of a row is now refused.
+
+## A row that also omits a cell
+
+**Found by** another independent model tester. With `480,000` and without its optional last cell, a row has the header's length, and was approved on 480 cents again.
+
+**Fix.** No count of cells can show that, so the digits decide: two unquoted cells of a comma-separated file are refused if they read as one grouped number and one of them is an amount.
+
+**Test.** `split_amount_is_refused_in_a_row_that_omits_a_cell`.
+
+**Cost.** A true amount below $10 before a cell of three digits needs quotes. An unquoted decimal comma, as in `4800,50` before an omitted `reference`, equals a correct row, and stays undetected.

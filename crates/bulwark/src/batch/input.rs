@@ -111,9 +111,41 @@ fn visit_csv_rows(
         );
         match &columns {
             None => columns = Some(parse_header(&cells)?),
-            Some(columns) => visit(line_number, parse_row(columns, &cells))?,
+            Some(columns) => {
+                let request = parse_row(columns, &cells).and_then(|request| {
+                    check_digit_groups(columns, &reader, delimiter).map(|()| request)
+                });
+                visit(line_number, request)?
+            }
         }
     }
+}
+
+/// Refuses two unquoted cells that also read as one amount with a separator of digit groups, such as `480,000` or
+/// `4,80,000`. In a row that omits a cell, the number of cells does not show that.
+fn check_digit_groups(
+    columns: &[String],
+    reader: &RecordReader,
+    delimiter: u8,
+) -> anyhow::Result<()> {
+    for (names, fields) in columns.windows(2).zip(reader.fields.windows(2)) {
+        let (head, tail) = (fields[0].bytes.trim_ascii_start(), fields[1].bytes);
+        let group_length = tail.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let is_split_amount = delimiter == b','
+            && names.iter().any(|name| name.ends_with("_cents"))
+            && fields.iter().all(|field| !field.is_quoted)
+            && matches!(head, [b'1'..=b'9', ..] | [b'+', _, ..])
+            && head.len() <= 3 + usize::from(head[0] == b'+')
+            && head[1..].iter().all(u8::is_ascii_digit)
+            && (group_length == 3 || (group_length == 2 && head.len() <= 2))
+            && matches!(tail.get(group_length), None | Some(b'.' | b' '));
+        ensure!(
+            !is_split_amount,
+            "{} and the next cell also read as one amount; remove its separators, or quote one of the two cells",
+            names[0]
+        );
+    }
+    Ok(())
 }
 
 fn parse_header(cells: &[Cow<str>]) -> anyhow::Result<Vec<String>> {
@@ -203,6 +235,31 @@ mod tests {
     }
 
     #[test]
+    fn split_amount_is_refused_in_a_row_that_omits_a_cell() {
+        let header = CSV.replacen('\n', ",reference\n", 1);
+        let parse_row =
+            |row| parse_requests(header.replace("b-1,650000,0,0", row).as_bytes(), None);
+        for row in [
+            "b-1,650000,0,480,000",
+            "b-1,650000,0,4,800.00",
+            "b-1,650000,2,500,9000",
+            "b-1,650,000,2500000,48000",
+            "b-1,650000,4,80,000",
+        ] {
+            let message = format!("{:#}", parse_row(row).expect_err(row));
+            assert!(message.contains("also read as one amount"), "{message}");
+        }
+        for row in [
+            "b-1,650000,0,480,\"000\"",
+            "b-1,650000,0,48000,123",
+            "b-1,650000,0,0,123",
+            "b-1,650000,0,480,2027",
+        ] {
+            assert_eq!(parse_row(row).unwrap().len(), 1);
+        }
+    }
+
+    #[test]
     fn error_names_the_line_and_the_column() {
         let add_column = |name| CSV.replacen('\n', &format!(",{name}\n"), 1);
         let header = add_column("reference").replace("b-1,650000,0,0\n", "");
@@ -213,7 +270,7 @@ mod tests {
                 "line 2: the row has 6 cells",
             ),
             (
-                format!("{header}b-1,650000,0,480,000\nb-2,650000,0,0").into(),
+                format!("{header}b-1,650000,0,4800,50\nb-2,650000,0,0").into(),
                 "line 3: the row has 4 cells",
             ),
             (

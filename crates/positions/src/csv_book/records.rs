@@ -23,7 +23,8 @@ pub enum QuoteError {
 pub struct Field<'a> {
     /// Its bytes, in which a quote is still doubled.
     pub bytes: &'a [u8],
-    is_quoted: bool,
+    /// Whether quotes enclose it.
+    pub is_quoted: bool,
 }
 
 impl<'a> Field<'a> {
