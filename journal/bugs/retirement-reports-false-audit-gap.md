@@ -11,3 +11,7 @@
 **Test.** `heir_shows_a_rollback_only_with_a_sequence_that_this_run_has_not_written`, seen to fail without the fix. The tester's script passes.
 
 **What remains.** The import keeps the higher sequence number of the two rows. So a rollback is missed if only the heir's row showed it, and the agent passes that number at the retired shard before it first reads the heir.
+`rollback_that_only_an_heir_shows_outlasts_its_import` is expected to fail.
+
+**Failed attempt.** An agent that raises no row's sequence number until it has read every shard passes that test. But while any shard is down since its start, it then records nothing, and misses a restore in that whole time.
+That takes one outage instead of two partitions, so it was not kept. A fix needs the heir's former number in the register, which is a new stored format.

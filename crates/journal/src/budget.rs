@@ -11,10 +11,12 @@ use std::num::NonZeroU16;
 
 use bulwark_types::{
     ids::{BankId, Digest},
+    sibling_register::KeyFilter,
     time::Timestamp,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use self::peak::KeyGroup;
 pub use self::{
     bucket::{Bucket, Charge, ChargeState, Denial, JobRequest},
     level::{Cost, Level, Limits},
@@ -35,7 +37,7 @@ pub fn build_bucket_key(submitter: BankId, borrower_digest: Digest) -> BucketKey
 }
 
 /// The keys under which one submitter's queries about one borrower can have been counted.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct BudgetKeys {
     /// Derived from the borrower's key.
     pub key: BucketKey,
@@ -72,6 +74,14 @@ impl BudgetKeys {
         self
     }
 
+    /// Returns whether a fence of `fenced_keys` covers the budget. It has the `reduced_key`, which outlasts a change
+    /// of the templates, or the `key` if 28eb9ef9 has written it.
+    pub(crate) fn is_fenced_by(&self, fenced_keys: &KeyFilter) -> bool {
+        ([&self.reduced_key, &self.key].into_iter())
+            .chain(&self.former_reduced_keys)
+            .any(|key| fenced_keys.contains(key))
+    }
+
     fn get_cost(&self) -> Cost {
         self.grid_multiplier.map_or(Cost::UNIT, Cost)
     }
@@ -106,7 +116,7 @@ impl Entry for Bucket {
     const KIND: u8 = 0;
 }
 
-impl Entry for Peak {
+impl Entry for KeyGroup {
     const KIND: u8 = 1;
 }
 
@@ -141,7 +151,7 @@ impl BudgetRecord {
     pub fn from_entry(kind: u8, key: BucketKey, value: &[u8]) -> Option<Self> {
         match kind {
             Bucket::KIND => Some(Self::Bucket(key, postcard::from_bytes(value).ok()?)),
-            Peak::KIND => Some(Self::Peak(key, postcard::from_bytes(value).ok()?)),
+            KeyGroup::KIND => Some(Self::Peak(key, postcard::from_bytes(value).ok()?)),
             _ => None,
         }
     }
@@ -201,12 +211,12 @@ impl<T: Table> Budgets<'_, T> {
         has_changed
     }
 
-    /// `bucket` and `peak` are the current ones of `keys`.
+    /// `bucket` and `group` are the current ones of `keys`.
     fn merge_charge(
         &mut self,
         keys: &BudgetKeys,
         mut bucket: Bucket,
-        mut peak: Peak,
+        mut group: KeyGroup,
         charge: Charge,
     ) {
         if !bucket.merge_charge(&charge, self.limits) {
@@ -214,10 +224,13 @@ impl<T: Table> Budgets<'_, T> {
         }
         let level = self.get_level(&bucket);
         let has_earlier_charges = level.query_count > charge.cost.count_units();
-        peak.change_format(keys.format_hash);
-        peak.record_level(&keys.key, level, self.limits.get_capacity());
+        group.record_key(keys);
+        group.peak.change_format(keys.format_hash);
+        group
+            .peak
+            .record_level(&keys.key, level, self.limits.get_capacity());
         self.table.write_entry(&keys.key, &bucket);
-        self.table.write_entry(&keys.reduced_key, &peak);
+        self.table.write_entry(&keys.reduced_key, &group);
         self.records.push(BudgetRecord::Charge {
             key: keys.key,
             reduced_key: (keys.reduced_key != keys.key).then_some(keys.reduced_key),
@@ -244,14 +257,16 @@ impl<T: Table> Budgets<'_, T> {
                     format_hash,
                     ..BudgetKeys::default()
                 };
-                let peak = self.read_or_default(&keys.reduced_key)?;
-                self.merge_charge(&keys, self.read_or_default(&key)?, peak, charge);
+                let group = self.read_or_default(&keys.reduced_key)?;
+                self.merge_charge(&keys, self.read_or_default(&key)?, group, charge);
             }
             BudgetRecord::Bucket(key, other) => {
                 self.merge_bucket(&key, &mut self.read_or_default(&key)?, other);
             }
             BudgetRecord::Peak(key, peak) => {
-                self.table.write_entry(&key, &peak);
+                let mut group: KeyGroup = self.read_or_default(&key)?;
+                group.peak = peak;
+                self.table.write_entry(&key, &group);
                 self.records.push(record);
             }
             BudgetRecord::Level(..) => {}
@@ -274,7 +289,9 @@ impl<T: Table> Budgets<'_, T> {
     /// Applies a sibling's record. Each agent derives its own peaks, so it copies only a missing one.
     pub fn apply_sibling_record(&mut self, record: BudgetRecord) -> Result<()> {
         match record {
-            BudgetRecord::Peak(key, _) if self.table.read_entry::<Peak>(&key)?.is_some() => Ok(()),
+            BudgetRecord::Peak(key, _) if self.table.read_entry::<KeyGroup>(&key)?.is_some() => {
+                Ok(())
+            }
             record => self.apply_record(record),
         }
     }
@@ -297,33 +314,45 @@ impl<T: Table> Budgets<'_, T> {
     }
 
     /// Until the first charge under a format, the buckets of `keys.former_keys` count towards the peak.
-    fn load_peak(&mut self, keys: &BudgetKeys) -> Result<Peak> {
-        let stored: Option<Peak> = self.table.read_entry(&keys.reduced_key)?;
-        let has_format = stored.is_some_and(|peak| peak.format_hash == keys.format_hash);
-        let mut peak = stored.unwrap_or_default();
+    fn load_group(&mut self, keys: &BudgetKeys) -> Result<KeyGroup> {
+        let stored: Option<KeyGroup> = self.table.read_entry(&keys.reduced_key)?;
+        let has_format =
+            (stored.as_ref()).is_some_and(|group| group.peak.format_hash == keys.format_hash);
+        let mut group = stored.unwrap_or_default();
+        let peak = &mut group.peak;
         peak.change_format(keys.format_hash);
         for key in keys.former_keys.iter().filter(|_| !has_format) {
             if let Some(bucket) = self.table.read_entry(key)? {
                 peak.record_level(key, self.get_level(&bucket), self.limits.get_capacity());
                 peak.make_former();
-                self.apply_record(BudgetRecord::Peak(keys.reduced_key, peak))?;
+                self.apply_record(BudgetRecord::Peak(keys.reduced_key, *peak))?;
             }
         }
-        Ok(peak)
+        Ok(group)
     }
 
-    /// Returns the bucket of `keys` with its losses, their new charges, its peak and its floor.
-    fn load_budget(&mut self, keys: &BudgetKeys) -> Result<(Bucket, Vec<Charge>, Peak, Level)> {
-        let (mut bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
-        let lost_charges = (self.losses).add_to_bucket(Some(&keys.key), &mut bucket, self.limits);
-        let capacity = self.limits.get_capacity();
-        let mut floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
+    /// Returns the bucket of `keys` with its charges under other schemes and its losses, the new charges of those
+    /// losses, its group and its floor.
+    pub fn load_budget(
+        &mut self,
+        keys: &BudgetKeys,
+    ) -> Result<(Bucket, Vec<Charge>, KeyGroup, Level)> {
+        let (mut bucket, group) = (self.load_bucket(keys)?, self.load_group(keys)?);
+        let mut former_groups = Vec::<KeyGroup>::new();
         for key in &keys.former_reduced_keys {
-            let mut former: Peak = self.read_or_default(key)?;
-            former.change_format(keys.format_hash);
-            floor = floor.raise_to(former.get_inherited_level(&keys.key), capacity);
+            former_groups.extend(self.table.read_entry(key)?);
         }
-        Ok((bucket, lost_charges, peak, floor))
+        let groups = former_groups.iter().chain([&group]);
+        for key in KeyGroup::list_aliases(groups.clone(), keys) {
+            self.merge_bucket(&keys.key, &mut bucket, self.read_or_default(&key)?);
+        }
+        let lost_charges = (self.losses).add_to_bucket(Some(keys), &mut bucket, self.limits);
+        let (mut floor, capacity) = (self.floor, self.limits.get_capacity());
+        for mut peak in groups.map(|group| group.peak) {
+            peak.change_format(keys.format_hash);
+            floor = floor.raise_to(peak.get_inherited_level(&keys.key), capacity);
+        }
+        Ok((bucket, lost_charges, group, floor))
     }
 
     /// Returns the seconds until time alone makes room for a query of `keys`, or `None` if it never will.
@@ -350,7 +379,7 @@ impl<T: Table> Budgets<'_, T> {
         sequence: u64,
         is_committed: bool,
     ) -> Result<Result<Payment, Denial>> {
-        let (bucket, lost_charges, peak, floor) = self.load_budget(keys)?;
+        let (bucket, lost_charges, group, floor) = self.load_budget(keys)?;
         let (capacity, cost) = (self.limits.get_capacity(), keys.get_cost());
         Ok(
             match bucket.build_charge(request, cost, sequence, floor, self.limits) {
@@ -366,7 +395,7 @@ impl<T: Table> Budgets<'_, T> {
                             (self.records)
                                 .push(BudgetRecord::Bucket(keys.key, lost_charges.into()));
                         }
-                        self.merge_charge(keys, bucket, peak, charge);
+                        self.merge_charge(keys, bucket, group, charge);
                     }
                     Ok(payment)
                 }
@@ -386,13 +415,13 @@ impl<T: Table> Budgets<'_, T> {
 
     /// Counts a query of an earlier release's audit log, up to the capacity.
     pub fn import_query(&mut self, keys: &BudgetKeys, sequence: u64) -> Result<()> {
-        let (bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
+        let (bucket, group) = (self.load_bucket(keys)?, self.load_group(keys)?);
         let capacity = self.limits.get_capacity();
-        let floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
+        let floor = (self.floor).raise_to(group.peak.get_inherited_level(&keys.key), capacity);
         let level = floor.raise_to(self.get_level(&bucket), capacity);
         let query_count = (capacity.query_count - level.query_count).clamp(0.0, 1.0);
         let charge = Charge::build_carried(sequence, self.limits.agent_index, floor, query_count);
-        self.merge_charge(keys, bucket, peak, charge);
+        self.merge_charge(keys, bucket, group, charge);
         Ok(())
     }
 

@@ -268,6 +268,9 @@ impl Journal {
             }
             Ok(())
         })?;
+        // Each start appends a segment, so an index that cannot be written must fail it before that.
+        self.storage.index.start_flush(start)?;
+        self.storage.index.finish_flush()?;
         self.storage.log.recover_log(head, end)?;
         let capacity = self.limits.get_capacity();
         if let Some(floor) =

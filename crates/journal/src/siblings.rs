@@ -4,7 +4,7 @@
 //! Agent X *releases* a charge once one of these holds for each sibling Y:
 //!
 //! 1. *Confirmed*: an exchange that began after the charge gave Y all of X's journal, and X all of Y's.
-//! 2. *Fenced*: **every** shard has applied X's `Fenced`, with the budget's key, while Y was `Attached` to X there.
+//! 2. *Fenced*: **every** shard has applied X's `Fenced`, with the budget's reduced key, while Y was `Attached` to X there.
 //! 3. *Detached*: **some** shard has applied X's `Detached` while Y had not fenced X there for that key, and
 //!    X's fixed share holds its own charges and its siblings' excess over their shares.
 //!
@@ -40,15 +40,15 @@ use bulwark_types::{
     },
 };
 
-use crate::budget::{Bucket, BucketKey, Level, Limits, Payment};
+use crate::budget::{Bucket, BudgetKeys, Level, Limits, Payment};
 
 type Modes = [SiblingMode; MAX_AGENT_COUNT as usize];
 
 /// A durable charge whose contribution must wait for [`Release::Granted`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Ticket {
-    /// Identifies the budget.
-    pub key: BucketKey,
+    /// Identify the budget.
+    pub keys: BudgetKeys,
     pub(crate) sequence: u64,
     pub(crate) payment: Payment,
 }
@@ -344,13 +344,13 @@ impl Siblings {
         !self.shards.is_empty() && self.shards.values().all(Option::is_some)
     }
 
-    /// Returns `None` if the agent has detached from the sibling with `index`, which has fenced it for `key`.
-    fn get_granted_mode(&self, index: u8, key: &BucketKey) -> Option<SiblingMode> {
+    /// Returns `None` if the agent has detached from the sibling with `index`, which has fenced it for `keys`.
+    fn get_granted_mode(&self, index: u8, keys: &BudgetKeys) -> Option<SiblingMode> {
         let get_mode = |shard: &ShardState| match shard.granted_modes[usize::from(index)] {
             Attached => Some(Attached),
-            Fenced if shard.granted_keys.contains(key) => Some(Fenced),
+            Fenced if shard.granted_keys.contains(&keys.reduced_key) => Some(Fenced),
             _ => get_fenced_keys(&shard.register, index, self.agent_index)
-                .is_none_or(|keys| !keys.contains(key))
+                .is_none_or(|filter| !keys.is_fenced_by(filter))
                 .then_some(Detached),
         };
         let modes = Vec::from_iter(
@@ -372,10 +372,10 @@ impl Siblings {
         filters.map(|keys| keys.is_some_and(&is_selected)).min() == Some(true)
     }
 
-    /// Returns whether an unresponsive sibling may have exhausted the budget of `key`.
-    pub fn is_key_fenced(&self, key: &BucketKey) -> bool {
+    /// Returns whether an unresponsive sibling may have exhausted the budget of `keys`.
+    pub fn is_key_fenced(&self, keys: &BudgetKeys) -> bool {
         (self.links.iter()).any(|(&index, link)| {
-            !link.is_responsive && self.has_fenced(index, |keys| keys.contains(key))
+            !link.is_responsive && self.has_fenced(index, |filter| keys.is_fenced_by(filter))
         })
     }
 
@@ -406,7 +406,7 @@ impl Siblings {
     /// of this agent's share that its lost records take.
     pub fn decide_release(
         &mut self,
-        ticket: Ticket,
+        ticket: &Ticket,
         bucket: &Bucket,
         floor: Level,
         lost_count: f64,
@@ -440,7 +440,7 @@ impl Siblings {
         // While the sibling is responsive, a remaining grant is not used, so that it can be returned.
         let modes = links.map(|(&index, link)| match link.requested_mode {
             Attached => Some((index, Attached)),
-            _ => Some((index, self.get_granted_mode(index, &ticket.key)?)),
+            _ => Some((index, self.get_granted_mode(index, &ticket.keys)?)),
         });
         let Some(unconfirmed) = modes.collect::<Option<Vec<_>>>() else {
             return Release::Exhausted;
@@ -455,7 +455,7 @@ impl Siblings {
                 return release;
             }
             Some(Detached) if !bucket.is_within_share(last_id.0, floor.time, limits) => {
-                self.requested_keys.insert(&ticket.key);
+                self.requested_keys.insert(&ticket.keys.reduced_key);
                 Release::AwaitsFence {
                     has_share: (limits.compute_share(self.agent_index))
                         .can_hold(lost_count + ticket.payment.cost.count_units()),

@@ -97,7 +97,7 @@ impl PendingRow {
             .iter_mut()
             .filter_map(|row| row.query.take());
         let keys = Vec::from_iter(queries.map(|query| query.keys));
-        if decision == Decision::Refused(Refusal::BudgetExhausted) {
+        if let Decision::Refused(Refusal::BudgetExhausted | Refusal::NoBudgetUnits) = decision {
             self.retry_seconds = journal.compute_retry_delay(&keys)?;
         }
         self.decision = decision;
@@ -158,7 +158,7 @@ impl PendingRow {
         let Stage::Unreleased(tickets, last_release) = &mut self.stage else {
             return Ok(());
         };
-        let releases: Vec<_> = (tickets.iter().map(|&ticket| journal.decide_release(ticket)))
+        let releases: Vec<_> = (tickets.iter().map(|ticket| journal.decide_release(ticket)))
             .collect::<Result<_, _>>()?;
         // Otherwise the row has the longest wait of its tickets.
         let release =
@@ -180,7 +180,7 @@ impl PendingRow {
                 return Ok(());
             }
         };
-        (tickets.iter()).try_for_each(|&ticket| journal.withdraw_charge(ticket))?;
+        (tickets.iter()).try_for_each(|ticket| journal.withdraw_charge(ticket))?;
         self.stage_without_query(journal, decision)
     }
 }
@@ -321,7 +321,7 @@ impl Contributor {
                 pending.exhaustion_refusals.insert(*index, refund.await);
             }
             Stage::Unreleased(tickets, Some(Release::AwaitsFence { .. })) => {
-                for key in Vec::from_iter(tickets.iter().map(|ticket| ticket.key)) {
+                for key in Vec::from_iter(tickets.iter().map(|ticket| ticket.keys.key)) {
                     let listing =
                         host.run_journal(move |journal| journal.list_refundable_charges(&key));
                     if let Ok((charges, _)) = listing.await {

@@ -47,13 +47,14 @@ use crate::{
 struct Subject {
     applicants: Vec<BorrowerId>,
     grid: Option<PositionGrid>,
-    salt: BorrowerSalt,
 }
 
 struct CheckedRow {
     /// One for each ID, and one for a row without a readable ID.
     journal_rows: Vec<Row>,
     budget_keys: Vec<BucketKey>,
+    /// Seals the retry delay, which an exhausted budget has even if `subject` has another refusal.
+    salt: Option<BorrowerSalt>,
     subject: Result<Subject, Refusal>,
 }
 
@@ -185,14 +186,13 @@ impl Contributor {
         let parse_subject =
             |row: &BatchRow, plaintext: &Result<BorrowerPlaintext, DecryptError>| {
                 self.check_row(&topology, request, row, time)?;
-                let BorrowerPlaintext { salt, reading, ids } =
+                let BorrowerPlaintext { reading, ids, .. } =
                     plaintext.as_ref().map_err(|&error| error)?;
                 let grid = (policy_results.get(usize::from(row.policy_index)).cloned())
                     .ok_or(Refusal::InvalidRequest("policy_index is out of range"))??;
                 let subject = Subject {
                     applicants: topology.settings.parse_applicants(ids)?,
                     grid,
-                    salt: salt.clone(),
                 };
                 if !reading.agrees_with(IdReading::new(&subject.applicants)) {
                     return Err(Refusal::InvalidRequest(
@@ -237,6 +237,7 @@ impl Contributor {
             let queries = journal_rows.iter().flat_map(|row| &row.query);
             CheckedRow {
                 budget_keys: queries.map(|query| query.keys.key).collect(),
+                salt: plaintext.iter().map(|text| text.salt.clone()).next(),
                 journal_rows,
                 subject,
             }
@@ -453,7 +454,7 @@ impl Contributor {
         let submitters = header.rows.iter().map(|row| row.submitter);
         self.record_decisions(requested_at, submitters.zip(&decisions));
         let retry_delays = Vec::from_iter(rows.iter().zip(retry_seconds).map(|(row, seconds)| {
-            let salt = &row.subject.as_ref().ok()?.salt;
+            let salt = row.salt.as_ref()?;
             Some(salt.seal_retry_delay(seconds?, host.create_rng().random()))
         }));
         build_vote(
@@ -479,7 +480,9 @@ fn build_vote(
                 Decision::Contributed => None,
                 Decision::Refused(refusal) => {
                     let mut failure = RowFailure::from(refusal);
-                    if let RowFailure::Refused(cause) = &mut failure {
+                    if let RowFailure::Refused(cause) | RowFailure::Unavailable(cause) =
+                        &mut failure
+                    {
                         cause.retry_delay = retry_delays.get(index).copied().flatten();
                     }
                     Some((index, failure))

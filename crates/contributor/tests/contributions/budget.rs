@@ -317,7 +317,6 @@ async fn borrower_has_one_budget_through_every_change_of_templates() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "BUDGET2: a job has cost two units")]
 async fn job_that_reaches_agents_with_different_templates_costs_one_unit() {
     let (mut agent, mut answers) = (TestAgent::start(), Vec::new());
     for job in 0..4 {
@@ -332,5 +331,24 @@ async fn job_that_reaches_agents_with_different_templates_costs_one_unit() {
         answers,
         [[Contributed; 6].as_slice(), &[EXHAUSTED; 2]].concat(),
         "BUDGET2: a job has cost two units"
+    );
+}
+
+/// See `journal/bugs/refund-request-links-jobs.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(
+    expected = "refund-request-links-jobs: the ledger is asked about one borrower's jobs"
+)]
+async fn refund_request_does_not_single_out_the_jobs_of_one_borrower() {
+    let agent = TestAgent::start();
+    agent.exhaust_budget(1, 10).await;
+    agent.exhaust_budget(2, 20).await;
+    sleep(2 * TIMEOUT).await;
+    agent
+        .collect_deferred_rows(&[agent.build_check(1, 1)])
+        .await;
+    assert!(
+        agent.asked_spans.borrow().len() != 3,
+        "refund-request-links-jobs: the ledger is asked about one borrower's jobs"
     );
 }

@@ -94,3 +94,17 @@ async fn joint_check_waits_for_its_last_budget() {
         .await;
     assert_eq!(delay_seconds, Some(UNIT_TIME.as_secs() as u32));
 }
+
+#[tokio::test(start_paused = true)]
+async fn exhausted_budget_has_its_retry_delay_during_an_outage() {
+    let mut agent = TestAgent::start();
+    agent.exhaust_budget(2, 10).await;
+    agent.readers_result = Err(bulwark_contributor::Refusal::LedgerUnavailable);
+    for check in [
+        agent.build_check(2, 1),
+        agent.build_check(1, 2).with_co_borrower(2),
+    ] {
+        let delay_seconds = agent.fetch_retry_delay(check).await;
+        assert_eq!(delay_seconds, Some(UNIT_TIME.as_secs() as u32));
+    }
+}

@@ -9,7 +9,7 @@ use bulwark_types::{MAX_ATTEMPT_COUNT, sibling_register::KeyFilter, time::Timest
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BucketKey,
+    BudgetKeys,
     bucket::{Bucket, Charge},
     level::{Level, Limits},
 };
@@ -75,10 +75,10 @@ impl Losses {
         self.0.contains_key(&(charge.sequence, charge.origin))
     }
 
-    /// Adds the losses that `bucket` lacks, and returns their charges. Without `key`, no fence covers the bucket.
+    /// Adds the losses that `bucket` lacks, and returns their charges. Without `keys`, no fence covers the bucket.
     pub fn add_to_bucket(
         &self,
-        key: Option<&BucketKey>,
+        keys: Option<&BudgetKeys>,
         bucket: &mut Bucket,
         limits: Limits,
     ) -> Vec<Charge> {
@@ -93,7 +93,7 @@ impl Losses {
             let mut other_count: f64 = others
                 .map(|index| bucket.count_share(index, sequence, time, limits))
                 .sum();
-            if key.is_some_and(|key| loss.exhausted_keys.contains(key)) {
+            if keys.is_some_and(|keys| keys.is_fenced_by(&loss.exhausted_keys)) {
                 (query_count, other_count) = (query_count.max(1.0), f64::INFINITY);
             }
             let floor = Level {

@@ -93,7 +93,7 @@ impl<S: Table> Journal<S> {
             return Ok(Err(Denial::CatchingUp));
         }
         // A submitter can cause this, so it must not read as an outage.
-        if self.siblings.is_key_fenced(&query.keys.key) {
+        if self.siblings.is_key_fenced(&query.keys) {
             return Ok(Err(Denial::Exhausted(Vec::new())));
         }
         let sequence = self.get_next_sequence();
@@ -105,8 +105,8 @@ impl<S: Table> Journal<S> {
                 self.sequence = sequence;
                 self.has_staged_retry |= payment.sequence != sequence;
             }
-            (is_committed && self.limits.agent_count > 1).then_some(Ticket {
-                key: query.keys.key,
+            (is_committed && self.limits.agent_count > 1).then(|| Ticket {
+                keys: query.keys.clone(),
                 sequence,
                 payment,
             })
@@ -221,14 +221,13 @@ impl<S: Table> Journal<S> {
     }
 
     /// Decides whether the contribution of `ticket` may leave.
-    pub fn decide_release(&mut self, ticket: Ticket) -> Result<Release> {
-        let mut bucket: Bucket = self.storage.read_entry(&ticket.key)?.unwrap_or_default();
+    pub fn decide_release(&mut self, ticket: &Ticket) -> Result<Release> {
+        // The exchange may have brought a sibling's loss, or its charges under other schemes.
+        let (bucket, ..) = self.get_budgets().load_budget(&ticket.keys)?;
         let (mut floor, losses, limits) = (self.get_floor(), &self.state.losses, self.limits);
-        // The exchange may have brought a sibling's loss.
-        losses.add_to_bucket(Some(&ticket.key), &mut bucket, limits);
         // A loss only raises a fenced budget to its capacity, which must not include this unreleased charge.
         let mut lost_bucket = Bucket::default();
-        losses.add_to_bucket(Some(&ticket.key), &mut lost_bucket, limits);
+        losses.add_to_bucket(Some(&ticket.keys), &mut lost_bucket, limits);
         floor.query_count = (floor.query_count).max(lost_bucket.count_queries(floor.time, limits));
         let lost_count = (losses.build_unused_bucket(limits)).count_share(
             limits.agent_index,
@@ -251,12 +250,12 @@ impl<S: Table> Journal<S> {
     }
 
     /// Refunds the charge of `ticket`, whose contribution will not leave, unless it pays for another request too.
-    pub fn withdraw_charge(&mut self, ticket: Ticket) -> Result<()> {
+    pub fn withdraw_charge(&mut self, ticket: &Ticket) -> Result<()> {
         let id = (self.limits.agent_index, ticket.sequence, 1);
-        let answers = (self.list_refundable_charges(&ticket.key)?.into_iter())
+        let answers = (self.list_refundable_charges(&ticket.keys.key)?.into_iter())
             .filter(|charge| (charge.origin, charge.sequence, charge.request_count) == id)
             .map(|charge| (charge, true));
-        self.settle_charges(&ticket.key, answers.collect())
+        self.settle_charges(&ticket.keys.key, answers.collect())
             .map(drop)
     }
 

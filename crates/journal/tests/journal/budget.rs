@@ -358,3 +358,36 @@ fn budget_continues_after_a_return_to_a_former_format() {
         agent.stop();
     }
 }
+
+/// Returns whether each of the three attempts of `job` is granted.
+fn charge_attempts(agent: &mut TestAgent, job: u32) -> [bool; 3] {
+    [0, 1, 2].map(|attempt| {
+        let mut query = build_query(1, job);
+        query.request.attempt = attempt;
+        agent.charge_query(query).is_ok()
+    })
+}
+
+/// See `journal/bugs/attempts-exceed-budget.md`.
+#[test]
+#[should_panic(expected = "KS3: a burst has 9 attempts")]
+fn burst_has_no_more_attempts_than_units() {
+    let mut agent = TestAgent::start();
+    (1..=3).for_each(|job| assert!(agent.charge_query(build_query(1, job)).is_ok()));
+    let grants = (1..=3).flat_map(|job| charge_attempts(&mut agent, job));
+    let count = grants.filter(|&is_granted| is_granted).count();
+    assert!(count <= 3, "KS3: a burst has {count} attempts");
+}
+
+/// See `journal/bugs/attempts-exceed-budget.md`.
+#[test]
+#[should_panic(expected = "KO5: a job with three attempts leaves 0 units")]
+fn lost_leases_cost_no_further_unit() {
+    let mut agent = TestAgent::start();
+    assert_eq!(charge_attempts(&mut agent, 1), [true; 3]);
+    let count = agent.exhaust_budget(1);
+    assert!(
+        count == 2,
+        "KO5: a job with three attempts leaves {count} units"
+    );
+}

@@ -429,3 +429,26 @@ fn returned_segments_give_exact_budgets_after_the_loss_of_the_index() {
         [2, 3]
     );
 }
+
+#[test]
+fn start_with_an_unwritable_index_adds_no_segment() {
+    use std::os::fd::AsRawFd;
+    let mut agent = TestAgent::start();
+    assert_eq!(agent.exhaust_budget(1), 3);
+    agent.journal = None;
+    // Not even root can create a file in a removed directory.
+    let index_path = agent.get_path("journal/index");
+    let directory = fs::File::open(&index_path).unwrap();
+    fs::remove_dir_all(&index_path).unwrap();
+    let target = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    std::os::unix::fs::symlink(target, &index_path).unwrap();
+    let segments = agent.list_files("open");
+    (0..3).for_each(|_| assert!(agent.try_restart().is_err()));
+    assert_eq!(agent.list_files("open"), segments);
+    fs::remove_file(&index_path).unwrap();
+    agent.restart();
+    assert_eq!(
+        [1, 2].map(|borrower| agent.exhaust_budget(borrower)),
+        [0, 3]
+    );
+}

@@ -232,7 +232,8 @@ fn version_2_keeps_its_counts_refunds_peaks_time_and_unreleased_reservation() {
         query.keys.reduced_key = build_key(9);
         agent.charge_query(query.clone()).unwrap();
         assert_eq!(agent.exhaust_budget_of(query.clone()), 1);
-        let charge = agent.list_refundable_charges(1).remove(0);
+        let charges = agent.get_journal().list_refundable_charges(&build_key(1));
+        let charge = charges.unwrap().remove(0);
         assert_eq!(
             (charge.job_id, agent.refund_charge(1, &charge)),
             (build_job_id(7), 1)

@@ -230,7 +230,7 @@ impl Model {
     }
 
     fn decide_releases(&mut self) {
-        self.tickets.retain(|&(index, ticket, borrower, job)| {
+        self.tickets.retain(|&(index, ref ticket, borrower, job)| {
             let journal = self.bank.agents[index].get_journal();
             match self
                 .rng

@@ -149,7 +149,7 @@ impl TestBank {
         for _ in 0..4 {
             if self.agents[index]
                 .get_journal()
-                .decide_release(ticket)
+                .decide_release(&ticket)
                 .unwrap()
                 == Release::Granted
             {
@@ -159,7 +159,7 @@ impl TestBank {
         }
         self.agents[index]
             .get_journal()
-            .withdraw_charge(ticket)
+            .withdraw_charge(&ticket)
             .unwrap();
         false
     }
@@ -468,7 +468,7 @@ fn job_costs_one_unit_whichever_agents_it_reaches_and_either_refunds_it() {
     bank.settle();
     for (agent, ticket) in bank.agents.iter_mut().zip(tickets) {
         assert_eq!(
-            agent.get_journal().decide_release(ticket).unwrap(),
+            agent.get_journal().decide_release(&ticket).unwrap(),
             Release::Granted
         );
     }
@@ -513,7 +513,7 @@ fn race_for_the_last_units_grants_exactly_those() {
     let releases = (tickets.into_iter()).map(|(index, ticket)| {
         bank.agents[index]
             .get_journal()
-            .decide_release(ticket)
+            .decide_release(&ticket)
             .unwrap()
     });
     assert_eq!(
@@ -731,7 +731,7 @@ fn race_with_two_recovery_ids_grants_a_later_attempt_at_most_once() {
     let releases = tickets.map(|(index, ticket)| {
         bank.agents[index]
             .get_journal()
-            .decide_release(ticket)
+            .decide_release(&ticket)
             .unwrap()
     });
     assert_ne!(releases, [Release::Granted; 2]);
@@ -743,7 +743,11 @@ fn send_unsynced_charge(bank: &mut TestBank, query: Query) -> bool {
         panic!("expected two agents");
     };
     let (first, second) = (first.get_journal(), second.get_journal());
-    let ticket = first.stage_check(&[build_row(query)]).unwrap().unwrap()[0];
+    let ticket = first
+        .stage_check(&[build_row(query)])
+        .unwrap()
+        .unwrap()
+        .remove(0);
     let (request, pending) = first.start_exchange(1).unwrap();
     if pending.must_await_sync {
         return false;
@@ -751,7 +755,7 @@ fn send_unsynced_charge(bank: &mut TestBank, query: Query) -> bool {
     let response = second.answer_exchange(0, request).unwrap();
     second.sync_rows().unwrap();
     assert!(first.finish_exchange(pending, response).unwrap());
-    assert_eq!(first.decide_release(ticket).unwrap(), Release::Granted);
+    assert_eq!(first.decide_release(&ticket).unwrap(), Release::Granted);
     true
 }
 
@@ -805,7 +809,10 @@ fn charge_that_waits_through_the_loss_of_an_exhausted_budget_is_refused() {
         bank.agents[1].journal = journal;
         bank.settle();
         for ticket in tickets {
-            let release = bank.agents[1].get_journal().decide_release(ticket).unwrap();
+            let release = bank.agents[1]
+                .get_journal()
+                .decide_release(&ticket)
+                .unwrap();
             assert_eq!(release, Release::Exhausted, "has_retry = {has_retry}");
         }
     }
@@ -831,4 +838,157 @@ fn register_write_awaits_the_end_of_a_catch_up_and_no_charge() {
         journal.finish_sync(sync.wait_for_disk()).unwrap();
         assert!(!journal.has_unsynced_state());
     }
+}
+
+/// Returns a query about borrower 1, whose key differs between the values of `format_hash`.
+fn build_revised_query(format_hash: u32, job: u32) -> Query {
+    let mut query = build_query(1, job);
+    (query.keys.key, query.keys.format_hash) = (build_key(100 + format_hash), Some(format_hash));
+    query
+}
+
+impl TestBank {
+    /// Returns how many of 4 new jobs under `format_hash` the agent with `index` contributes to.
+    fn exhaust_revised_budget(&mut self, index: usize, format_hash: u32) -> usize {
+        let request_contribution = |_: &usize| {
+            self.job_count += 1;
+            self.request_contribution(index, build_revised_query(format_hash, self.job_count))
+        };
+        (0..4).filter(request_contribution).count()
+    }
+}
+
+#[test]
+fn fence_covers_the_borrower_after_a_change_of_its_key() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_revised_budget(1, 1), 3);
+    bank.agents[1].journal = None;
+    bank.restart_agent(0);
+    bank.settle();
+    assert_eq!(bank.exhaust_revised_budget(0, 2), 0);
+    assert_eq!(bank.exhaust_budget(0, 2), 2);
+}
+
+#[test]
+fn change_of_a_key_restores_no_share() {
+    let mut bank = TestBank::start(2, 2, 3);
+    (bank.running_shard_count, bank.isolated_agents) = (1, vec![0]);
+    let counts = [(0, 1), (1, 1), (0, 2), (1, 2)]
+        .map(|(index, format_hash)| bank.exhaust_revised_budget(index, format_hash));
+    assert_eq!(counts, [2, 1, 0, 0]);
+}
+
+/// Returns how many of 6 concurrent jobs two agents with different keys grant.
+fn race_under_two_formats(mut bank: TestBank) -> usize {
+    let tickets = [0, 1, 2, 3, 4, 5].map(|job| {
+        let (index, query) = (job as usize % 2, build_revised_query(job % 2, job));
+        (
+            index,
+            bank.agents[index].charge_query(query).unwrap().unwrap(),
+        )
+    });
+    bank.settle();
+    let granted_tickets = tickets.iter().filter(|(index, ticket)| {
+        let release = bank.agents[*index].get_journal().decide_release(ticket);
+        release.unwrap() == Release::Granted
+    });
+    granted_tickets.count()
+}
+
+#[test]
+fn concurrent_jobs_at_siblings_with_different_keys_share_one_budget() {
+    assert_eq!(race_under_two_formats(TestBank::start(2, 1, 3)), 3);
+}
+
+/// See `journal/bugs/changed-budget-key-voids-fence.md`.
+#[test]
+#[should_panic(expected = "BUDGET2: the siblings have exceeded the budget")]
+fn concurrent_jobs_beside_a_similar_id_share_one_budget() {
+    let (mut bank, mut query) = (TestBank::start(2, 1, 3), build_revised_query(0, 9));
+    query.keys.key = build_key(7);
+    assert!(bank.request_contribution(0, query));
+    bank.agents
+        .iter_mut()
+        .for_each(|agent| agent.advance_time(UNIT_MS));
+    assert!(
+        race_under_two_formats(bank) <= 3,
+        "BUDGET2: the siblings have exceeded the budget"
+    );
+}
+
+#[test]
+fn job_at_siblings_with_different_keys_costs_one_unit() {
+    let mut bank = TestBank::start(2, 1, 3);
+    for (job, index) in [1, 2].into_iter().flat_map(|job| [(job, 0), (job, 1)]) {
+        assert!(bank.request_contribution(index, build_revised_query(index as u32, job)));
+    }
+    assert_eq!(bank.exhaust_revised_budget(0, 0), 1);
+}
+
+#[test]
+fn borrowers_with_one_reduced_key_keep_separate_charges_after_a_revision() {
+    let mut agent = TestAgent::start();
+    let build_query = |borrower, format_hash, job| {
+        let mut query = build_revised_query(format_hash, job);
+        query.keys.key = build_key(borrower);
+        query
+    };
+    for borrower in [7, 8] {
+        agent
+            .charge_query(build_query(borrower, 1, borrower))
+            .unwrap();
+    }
+    for borrower in [7, 8] {
+        assert_eq!(agent.exhaust_budget_of(build_query(borrower, 2, 0)), 2);
+    }
+}
+
+/// See `journal/bugs/retirement-reports-false-audit-gap.md`.
+#[test]
+#[should_panic(expected = "KL7: the export names no gap")]
+fn rollback_that_only_an_heir_shows_outlasts_its_import() {
+    let mut bank = TestBank::start(1, 2, 3);
+    let (backup, retired) = (bank.agents[0].create_backup(), bank.registers[0].clone());
+    assert!(bank.request_contribution(0, build_query(1, 1)));
+    bank.settle();
+    // The agent has not reached shard 0 since the backup, and does not reach shard 1 until its import.
+    (bank.registers[0], bank.running_shard_count) = (retired, 1);
+    bank.agents[0].restore_backup(&backup);
+    bank.restart_agent(0);
+    assert_eq!(bank.exhaust_budget(0, 2), 3);
+    bank.settle();
+    let mut heir = bank.registers[1].clone();
+    heir.absorb_register(&bank.registers[0], ShardId(0));
+    let journal = bank.agents[0].get_journal();
+    journal.record_register(ShardId(1), heir);
+    journal.sync_rows().unwrap();
+    assert!(
+        !bank.agents[0].export_lines().1.is_empty(),
+        "KL7: the export names no gap"
+    );
+}
+
+/// See `journal/bugs/lost-charges-refuse-unused-budgets.md`.
+#[test]
+#[should_panic(expected = "KH5: an unused budget has 0 units")]
+fn damaged_journal_of_a_sole_agent_leaves_unused_budgets() {
+    let mut bank = TestBank::start(1, 1, 3);
+    assert_eq!(bank.exhaust_budget(0, 1), 3);
+    bank.damage_journal(0);
+    bank.restart_agent(0);
+    bank.settle();
+    assert_eq!(bank.exhaust_budget(0, 1), 0);
+    let count = bank.exhaust_budget(0, 2);
+    assert!(count == 3, "KH5: an unused budget has {count} units");
+}
+
+/// See `journal/bugs/lost-charges-refuse-unused-budgets.md`.
+#[test]
+#[should_panic(expected = "KD20: an unused budget has 2 units")]
+fn agent_has_the_whole_budget_while_its_sibling_and_a_shard_are_down() {
+    let mut bank = TestBank::start(2, 2, 3);
+    (bank.running_shard_count, bank.agents[1].journal) = (1, None);
+    let count = bank.exhaust_budget(0, 1);
+    assert!(count == 3, "KD20: an unused budget has {count} units");
 }
