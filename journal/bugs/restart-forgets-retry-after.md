@@ -12,6 +12,14 @@
 
 **Cost.** One synced write for each pause. Across a restart, the pause follows the wall clock.
 
-**What remains.** A sibling that was stopped when the endpoint asked for the pause ignores it, as another model tester found.
-`pause_reaches_a_sibling_that_was_stopped` is expected to fail. 1a789d0 had a stopping holder send the rest of the pause. It was undone: a hold names no URL,
-so a rolling restart with a new `callback_url` delayed that endpoint's callbacks by up to 5 minutes, which is worse than one early request.
+## A sibling that was stopped (KO2)
+
+It ignored the pause, as another model tester found.
+
+**Failed attempt.** 1a789d0 had a stopping holder send the rest of the pause. A hold names no URL, so a rolling restart with a new `callback_url` delayed that endpoint's callbacks by up to 5 minutes.
+
+**Fix.** Each claim of the callback lease has the rest of the pause and a hash of the URL. Until the pause ends, the leader grants the lease to no starting agent with that URL that lacks it.
+
+**Tests.** `pause_reaches_a_sibling_that_was_stopped`, which was an expected failure. Its pause is now 15 s, since it could not have waited for 300 s. `pause_delays_only_an_agent_with_the_same_url`.
+
+**Cost.** Up to 15 bytes in each claim. The pause is in the leader's memory, so a new leader knows it only from a running agent.

@@ -473,7 +473,7 @@ pub const CALLBACK_LEASE_MS: u32 = 500;
 pub const BOOK_POLL_WAIT_MS: u32 = 1000;
 
 /// The state of one agent of a bank that has several.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct CallbackClaim {
     /// Whether the agent is delivering callbacks now.
     pub is_delivering: bool,
@@ -481,6 +481,10 @@ pub struct CallbackClaim {
     pub is_able: bool,
     /// How long to wait for the end of another agent's lease.
     pub wait_ms: u32,
+    /// Identifies the agent's `callback_url`.
+    pub url_hash: u64,
+    /// The rest of the pause that this endpoint has asked for, or 0.
+    pub pause_ms: u32,
 }
 
 /// What a [`CallbackClaim`] lets an agent do.

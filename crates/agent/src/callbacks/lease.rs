@@ -6,10 +6,13 @@
 
 use std::time::Duration;
 
-use bulwark_messages::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole};
+use bulwark_messages::{
+    agent_api::CallbackHold,
+    ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole},
+};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::delay_failure;
@@ -33,14 +36,16 @@ struct Attempts {
 pub struct Lease<'a> {
     agent: &'a Agent,
     shard: &'a Shard,
+    url_hash: u64,
     attempts: watch::Sender<Attempts>,
 }
 
 impl<'a> Lease<'a> {
-    pub fn new(agent: &'a Agent, shard: &'a Shard) -> Self {
+    pub fn new(agent: &'a Agent, shard: &'a Shard, url_hash: u64) -> Self {
         Self {
             agent,
             shard,
+            url_hash,
             attempts: watch::Sender::default(),
         }
     }
@@ -102,22 +107,27 @@ impl<'a> Lease<'a> {
     /// Lets another agent take over at once.
     pub async fn release(&self) {
         if self.agent.has_sibling() {
-            let claim = CallbackClaim {
-                is_delivering: true,
-                is_able: false,
-                wait_ms: 0,
-            };
+            let claim = self.build_claim(true, false);
             drop(self.shard.ledger.claim_callbacks(claim).await);
+        }
+    }
+
+    fn build_claim(&self, is_delivering: bool, is_able: bool) -> CallbackClaim {
+        let now = Instant::now();
+        let pause_end = self.agent.callback_holds.get_pause_end(now).unwrap_or(now);
+        CallbackClaim {
+            is_delivering,
+            is_able,
+            wait_ms: if is_delivering { 0 } else { STANDBY_WAIT_MS },
+            url_hash: self.url_hash,
+            pause_ms: CallbackHold::new(pause_end - now, None).duration_ms,
         }
     }
 
     /// Returns whether this agent is to deliver.
     async fn send_claim(&self, is_delivering: bool) -> Result<bool, LedgerError> {
-        let claim = CallbackClaim {
-            is_delivering,
-            is_able: !self.is_failing() || self.attempts.borrow().has_unacknowledged,
-            wait_ms: if is_delivering { 0 } else { STANDBY_WAIT_MS },
-        };
+        let is_able = !self.is_failing() || self.attempts.borrow().has_unacknowledged;
+        let claim = self.build_claim(is_delivering, is_able);
         let role = delay_failure(self.shard.ledger.claim_callbacks(claim)).await?;
         (self.attempts)
             .send_modify(|attempts| attempts.is_fallback = role == CallbackRole::Fallback);

@@ -25,7 +25,7 @@ use super::{
 const MAX_NEW_ATTEMPT_COUNT: usize = 48;
 /// Concurrent retries.
 const MAX_RETRY_COUNT: usize = 16;
-/// Failed callbacks kept in memory. Others are read from the outbox again.
+/// Failed callbacks kept in memory. Those that are due last are read from the outbox again.
 const MAX_WAITING_COUNT: usize = 16_384;
 /// Consecutive failures that indicate an outage.
 const OUTAGE_FAILURE_COUNT: u32 = 8;
@@ -262,11 +262,12 @@ impl<T> Schedule<T> {
         }
         callback.failure_count = callback.failure_count.saturating_add(1);
         callback.observed_success_count = self.success_count;
-        if self.waiting.len() < MAX_WAITING_COUNT {
-            let due_at = now + callback.get_retry_delay();
-            self.waiting.insert((due_at, callback.id), callback);
-        } else {
-            self.held.remove(&callback.id);
+        let due_at = now + callback.get_retry_delay();
+        self.waiting.insert((due_at, callback.id), callback);
+        if self.waiting.len() > MAX_WAITING_COUNT
+            && let Some(((_, id), _)) = self.waiting.pop_last()
+        {
+            self.held.remove(&id);
             self.overflowed_at.get_or_insert(now);
         }
     }

@@ -24,11 +24,14 @@ struct Lease {
 #[derive(Default)]
 pub(super) struct CallbackLeases {
     leases: Mutex<BTreeMap<BankId, Lease>>,
+    /// The `url_hash` and the end of each bank's last reported pause.
+    pauses: Mutex<BTreeMap<BankId, (u64, Instant)>>,
     released: watch::Sender<()>,
 }
 
 impl CallbackLeases {
-    /// Applies `claim`. Fails with the end of the lease if `agent` must leave the callbacks to another.
+    /// Applies `claim`. Fails with the end of the lease if `agent` must leave the callbacks to another, or with
+    /// that of a pause which it has missed.
     fn apply_claim(
         &self,
         agent: AgentId,
@@ -36,6 +39,12 @@ impl CallbackLeases {
         term: u64,
         now: Instant,
     ) -> Result<CallbackRole, Instant> {
+        if let Some(&(url_hash, end)) = self.pauses.lock().get(&agent.bank)
+            && (url_hash == claim.url_hash && now < end)
+            && (!claim.is_delivering && claim.pause_ms == 0)
+        {
+            return Err(end);
+        }
         let create_lease = |holder, is_exclusive| Lease {
             term,
             holder,
@@ -74,6 +83,10 @@ impl Ledger {
         claim: CallbackClaim,
     ) -> Result<CallbackRole, RequestError> {
         let (leases, deadline) = (&self.callback_leases, compute_wait_deadline(claim.wait_ms));
+        if claim.pause_ms > 0 {
+            let end = Instant::now() + Duration::from_millis(claim.pause_ms.into());
+            (leases.pauses.lock()).insert(agent.bank, (claim.url_hash, end));
+        }
         loop {
             let (released, term, now) = (
                 leases.released.subscribe(),
@@ -109,7 +122,7 @@ mod tests {
             let claim = CallbackClaim {
                 is_delivering,
                 is_able,
-                wait_ms: 0,
+                ..CallbackClaim::default()
             };
             leases.apply_claim(agent, claim, term, now).is_ok()
         };
@@ -133,6 +146,23 @@ mod tests {
     }
 
     #[test]
+    fn pause_delays_only_an_agent_with_the_same_url() {
+        let (leases, now) = (CallbackLeases::default(), Instant::now());
+        let (agent, end) = (AgentId::from(BankId(3)), now + 9 * LEASE_DURATION);
+        leases.pauses.lock().insert(agent.bank, (1, end));
+        let claim_role = |url_hash, now| {
+            let claim = CallbackClaim {
+                url_hash,
+                ..CallbackClaim::default()
+            };
+            leases.apply_claim(agent, claim, 1, now)
+        };
+        assert_eq!(claim_role(1, now), Err(end));
+        assert_eq!(claim_role(2, now), Err(now + LEASE_DURATION));
+        assert_eq!(claim_role(1, end), Ok(CallbackRole::Holder));
+    }
+
+    #[test]
     fn exactly_one_of_two_failing_agents_is_the_holder() {
         let (leases, start) = (CallbackLeases::default(), Instant::now());
         let claim_role = |index, is_able, time_ms| {
@@ -143,7 +173,7 @@ mod tests {
             let claim = CallbackClaim {
                 is_delivering: true,
                 is_able,
-                wait_ms: 0,
+                ..CallbackClaim::default()
             };
             let now = start + Duration::from_millis(time_ms);
             (leases.apply_claim(agent, claim, 1, now)).unwrap_or(CallbackRole::Standby)

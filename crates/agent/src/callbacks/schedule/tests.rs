@@ -348,3 +348,16 @@ fn burst_of_many_pages_uses_every_attempt_for_new_callbacks() {
     simulation.run_steps(12, 0, |_| true);
     assert_eq!(simulation.outbox.callbacks.len(), 0);
 }
+
+#[test]
+fn single_failure_is_retried_at_once_beside_more_rejected_callbacks_than_fit_in_memory() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(425, 40, |_| false);
+    let rejected_count = simulation.outbox.last_sequence;
+    assert!(rejected_count > MAX_WAITING_COUNT as u64);
+    simulation.run_steps(12_000, 1, |sequence| sequence > rejected_count);
+    let failed_sequence = simulation.outbox.last_sequence + 1;
+    simulation.run_steps(1, 1, |_| false);
+    simulation.run_steps(100, 1, |sequence| sequence > rejected_count);
+    assert!(simulation.latencies_ms.contains_key(&failed_sequence));
+}
