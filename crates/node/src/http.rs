@@ -6,6 +6,7 @@ use axum::Router;
 use bulwark_transport::acceptor::{Acceptor, ConnectionLimit, ConnectionSlot};
 use http_body_util::BodyExt;
 use hyper::{
+    header::{CONNECTION, HeaderValue},
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -113,7 +114,16 @@ impl Connection {
                 let _guard = &guard;
                 error
             };
-            async move { (response.await).map(|response| response.map(|body| body.map_err(hold_guard))) }
+            let slot = self.slot.clone();
+            async move {
+                (response.await).map(|mut response| {
+                    if slot.must_close() {
+                        (response.headers_mut())
+                            .insert(CONNECTION, HeaderValue::from_static("close"));
+                    }
+                    response.map(|body| body.map_err(hold_guard))
+                })
+            }
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -127,6 +137,40 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns whether the server has answered, instead of closing `stream`.
+    async fn send_request(stream: &mut TcpStream) -> bool {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let request = b"GET / HTTP/1.1\r\nhost: test\r\n\r\n";
+        stream.write_all(request).await.is_ok()
+            && matches!(stream.read(&mut [0; 1024]).await, Ok(1..))
+    }
+
+    #[tokio::test]
+    async fn reused_connections_do_not_keep_a_new_one_waiting() -> anyhow::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?;
+        let limit = ConnectionLimit {
+            max_count: 1,
+            file_limit_percent: 100,
+        };
+        let (acceptor, runtimes) = (Acceptor::new(listener, limit), [Handle::current()]);
+        let server = serve_routes(
+            acceptor,
+            None,
+            Router::new(),
+            &runtimes,
+            std::future::pending(),
+        );
+        let mut reused_stream = TcpStream::connect(address).await?;
+        let mut new_stream = TcpStream::connect(address).await?;
+        let reuse_connection = async { while send_request(&mut reused_stream).await {} };
+        tokio::select! {
+            is_answered = timeout(Duration::from_secs(20), send_request(&mut new_stream)) => assert!(is_answered?),
+            _ = async { tokio::join!(server, reuse_connection) } => unreachable!("the server has no shutdown"),
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn writing_to_a_client_that_never_reads_fails() -> anyhow::Result<()> {

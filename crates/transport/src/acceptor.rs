@@ -33,6 +33,8 @@ type IdleKey = (Instant, u64);
 #[derive(Default)]
 struct Connections {
     open_count: usize,
+    /// Whether an accepted connection waits for a slot.
+    has_waiting: bool,
     idle: BTreeMap<IdleKey, Arc<Notify>>,
 }
 
@@ -76,8 +78,10 @@ impl Acceptor {
             if self.evict_connection().await {
                 break;
             }
+            self.connections.lock().has_waiting = true;
             sleep(RETRY_INTERVAL).await;
         }
+        self.connections.lock().has_waiting = false;
         self.connections.lock().open_count += 1;
         self.next_id += 1;
         let slot = ConnectionSlot {
@@ -128,6 +132,12 @@ impl ConnectionSlot {
     pub fn mark_busy(self: &Arc<Self>) -> BusyGuard {
         self.set_idle(false);
         BusyGuard(self.clone())
+    }
+
+    /// Returns whether another connection waits for a slot. This one must then close after its response, since a
+    /// client that reuses it at once would never let it be evicted.
+    pub fn must_close(&self) -> bool {
+        self.connections.lock().has_waiting
     }
 
     fn set_idle(&self, is_idle: bool) {
