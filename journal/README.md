@@ -93,6 +93,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Reading positions](agent-positions.md), since replaced by [book-contract](book-contract.md)
 - [PostgreSQL as banks run it](agent-postgresql.md), since replaced by [postgresql-mirror](postgresql-mirror.md)
 - [Leads in books and queries](leads-books.md)
+- [Leads on privacy](leads-privacy.md)
 - [Third attempts at hidden debt (KW2, KW7 to KW9)](hidden-debt-third-attempts.md)
 - [Following only what is recognized](postgresql-recognized-objects.md)
 

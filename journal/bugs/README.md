@@ -64,6 +64,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [CLIENT1: bulk redelivery made statements, exports and the feed answer 503](redeliveries-block-history.md)
 - [RESULT8: a redelivered callback outlived its job](redelivery-outlives-its-job.md)
 - [LOSS1: one redelivery and a restart lost a whole shard](redelivery-then-restart-loses-shard.md)
+- [Beside 16,384 rejected callbacks, another one's retry waited for 5 minutes](rejected-callbacks-delay-other-retries.md)
 - [CLIENT16: one rejected callback makes both agents deliver the later ones](rejected-callback-doubles-others.md)
 - [Retention deleted imported jobs whose callbacks were undelivered](removal-deletes-job-with-undelivered-callback.md)
 - [A restart of a bank's agents ended a `Retry-After` pause](restart-forgets-retry-after.md)
@@ -81,6 +82,10 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [After a backward clock step, retention deletes the open audit file](audit-retention-deletes-open-file.md)
 - [LEAK26: an audit search misses checks under another punctuation](audit-search-misses-punctuation.md)
 - [The baseline had unkeyed hashes of borrowers (BUDGET5)](baseline-has-unkeyed-hashes.md)
+- [KS3 and KO5: a job's attempts cost units beyond the budget](attempts-exceed-budget.md)
+- [KH5 and KD20: an agent that may lack charges refuses unused budgets](lost-charges-refuse-unused-budgets.md)
+- [A refund request links one borrower's jobs](refund-request-links-jobs.md)
+- [A persistent error of the index added a segment at each retry](index-error-adds-segments.md)
 - [A rebuild of the budget store restored or lost budget, and blocked the agent](budget-rebuild-miscounts.md)
 - [LEAK20: replacing a damaged budget store restores every budget](budget-store-deletion-restores-budgets.md)
 - [A changed budget key voided a fence](changed-budget-key-voids-fence.md)
@@ -370,6 +375,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [`bulwark batch` paid again for incomplete rows while a bank's book was refused](batch-repeats-incomplete-rows.md)
 - [TOOL4: `bulwark batch` aborted if its output pipe was closed](batch-aborts-on-closed-pipe.md)
 - [TOOL1: `bulwark batch` approved a loan on 480 cents for `480,000`](batch-approves-shifted-cells.md)
+- [At the connection limit, a check waited for seconds without an answer](new-connections-starve-at-limit.md)
+- [The commands ignored options, and the API omitted a `field`](commands-ignore-options.md)
 - [TOOL2: `bulwark batch` dropped rows after a stray quote, and results after a blank line](batch-drops-rows-and-results.md)
 - [TOOL3: `bulwark batch` gave up on rows during a short outage](batch-gives-up-on-rows.md)
 - [`check-upgrade` misjudged the processes of 28eb9ef9](check-upgrade-misjudges-cluster-with-record.md)

@@ -8,18 +8,21 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bulwark_agent::is_valid_token;
-use bulwark_deploy::{BankManifest, ClusterManifest, MANIFEST_FILE, build_http_client, files};
+use bulwark_deploy::{
+    BankManifest, ClusterManifest, MANIFEST_FILE, ProcessDirectory, build_http_client, files,
+};
 use bulwark_messages::{
     document::{DEFAULT_TIMEOUT_MS, JobDocument},
     issued_key::IssuedKey,
 };
 use bulwark_node::agent_config::SecretString;
-use bulwark_types::ids::{BankId, JobId};
+use bulwark_types::ids::{BankId, JobId, NodeId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::HumanDuration;
 use reqwest::{Certificate, RequestBuilder, Response, StatusCode, Url, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};
 
+const URL_VARIABLE: &str = "BULWARK_URL";
 const TOKEN_VARIABLE: &str = "BULWARK_API_TOKEN";
 const LONG_POLL_MS: u64 = 20_000;
 /// Longer than a long poll, and than a submission with the largest `timeout_ms`.
@@ -36,10 +39,10 @@ pub struct AgentArguments {
     #[arg(long, value_name = "DIR", required_unless_present = "url")]
     directory: Option<PathBuf>,
     /// The bank whose agent to use, with --directory.
-    #[arg(long, default_value = "bank-00")]
+    #[arg(long, default_value = "bank-00", requires = "directory")]
     bank: BankId,
     /// The agent's base URL. The token comes from BULWARK_API_TOKEN.
-    #[arg(long, env = "BULWARK_URL", hide_env_values = true)]
+    #[arg(long, env = URL_VARIABLE, hide_env_values = true)]
     url: Option<String>,
     /// The CA certificates (PEM) that verify the agent, instead of the system's.
     #[arg(long, value_name = "FILE")]
@@ -59,10 +62,18 @@ impl AgentArguments {
             .map(|text| Certificate::from_pem_bundle(text.as_bytes()))
             .transpose()?;
         match (&self.directory, &self.url) {
-            (Some(directory), _) => {
+            (Some(directory), url) => {
+                ensure!(
+                    url.is_none() || *url == std::env::var(URL_VARIABLE).ok(),
+                    "pass --directory or --url, not both"
+                );
                 let manifest = ClusterManifest::load(&directory.join(MANIFEST_FILE))?;
                 let bank = manifest.get_bank(self.bank)?;
-                AgentClient::new(&parse_urls(bank)?, bank.api_token.clone(), roots)
+                // After `rotate api-token`, only the agent's configuration has the token.
+                let agent = ProcessDirectory::new(directory, NodeId::Agent(self.bank.into()));
+                let config = agent.read_config().ok().and_then(|config| config.agent);
+                let api_token = config.map_or(bank.api_token.clone(), |config| config.api_token);
+                AgentClient::new(&parse_urls(bank)?, api_token, roots)
             }
             (None, Some(url)) => {
                 // The errors of clap and of `std::env::var` quote the value.

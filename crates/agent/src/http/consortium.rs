@@ -9,6 +9,7 @@ use bulwark_types::{
     ids::{BankId, Digest, ShardId},
     policy::{Policy, PolicyFile, PositionGrid},
     receipt::Jwks,
+    record::MemberRole,
 };
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -70,11 +71,17 @@ struct BankDocument {
     responses((status = 200, body = BankList, description = "The members in this agent's topology."))
 )]
 pub async fn list_banks(State(agent): State<Arc<Agent>>) -> Json<BankList> {
-    let topology = agent.get_topology();
-    let banks = topology.banks.keys().map(|&id| BankDocument {
-        id,
-        is_own: id == agent.bank,
-    });
+    let (topology, record) = (agent.get_topology(), agent.get_record());
+    let is_listed =
+        |&&id: &&BankId| id == agent.bank || *record.get_role(id) != MemberRole::Inactive;
+    let banks = topology
+        .banks
+        .keys()
+        .filter(is_listed)
+        .map(|&id| BankDocument {
+            id,
+            is_own: id == agent.bank,
+        });
     Json(BankList {
         banks: banks.collect(),
     })

@@ -31,7 +31,16 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
         Query::try_from_uri(&parts.uri)
             .map(|Query(parameters)| Self(parameters))
-            .map_err(|error| Problem::new(ProblemCode::MalformedRequest, error.body_text()))
+            .map_err(|error| {
+                // axum's text is `CONTEXT: NAME: CAUSE` if one parameter is at fault.
+                let (text, code) = (error.body_text(), ProblemCode::MalformedRequest);
+                match Vec::from_iter(text.splitn(3, ": "))[..] {
+                    [_, name, cause] if find_parameter_bytes(&parts.uri, name).is_some() => {
+                        Problem::from_field(code, FieldError::new(name, cause))
+                    }
+                    _ => Problem::new(code, text),
+                }
+            })
     }
 }
 

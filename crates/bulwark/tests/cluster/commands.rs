@@ -14,7 +14,7 @@ use crate::{
     membership::{generate_keys, plan_agent, revise_topology, run_authority},
     support::{
         BINARY, Workspace, assert_refused, build_small_options, connect_desk, desk::build_request,
-        fetch_readiness, parse_node, run_successfully, wait_until,
+        fetch_readiness, parse_node, run_command, run_successfully, wait_until,
     },
 };
 
@@ -272,4 +272,33 @@ async fn install_continues_after_the_directory_of_a_removed_bank() {
         let topology: Value = serde_json::from_slice(&bytes).unwrap();
         assert_eq!(topology["revision"], cluster.get_topology().revision);
     }
+}
+
+#[tokio::test]
+async fn client_commands_follow_a_rotation_and_ignore_no_option() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (directory, desk) = (cluster.get_directory(), connect_desk(&cluster));
+    for path in ["/v1/checks?limit=x", "/v1/checks?limit=-1"] {
+        let response = desk.build_read(path).send().await.unwrap();
+        assert_eq!(response.json::<Value>().await.unwrap()["field"], "limit");
+    }
+    let job_id = desk.run_check("key", &build_request("b-1")).await.job_id;
+    let url = &cluster.get_manifest().banks[0].url;
+    let command = format!("status {job_id} --directory . --url {url}");
+    assert_refused(directory, &command, &["not both"]).await;
+    let output = run_command(
+        directory,
+        &format!("status {job_id} --bank bank-01 --url {url}"),
+    )
+    .await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--directory"));
+
+    run_successfully(directory, "rotate api-token bank-00").await;
+    run_successfully(directory, "rotate api-token --finish bank-00").await;
+    wait_until("the former token is refused", async || {
+        desk.build_read("/v1/banks").send().await.unwrap().status() == 401
+    })
+    .await;
+    run_successfully(directory, &format!("status {job_id} --directory .")).await;
 }

@@ -345,7 +345,13 @@ async fn a_bank_joins_and_later_moves_its_agent_with_its_root_secret() {
     let mut request = build_request("b-1");
     request["contributors"] = serde_json::json!(["bank-01", "bank-03"]);
     let desk = start_agent(&cluster, bank, "add", "").await;
+    let is_listed = async || {
+        let banks: serde_json::Value = connect_desk(&cluster).fetch_json("/v1/banks").await;
+        banks.to_string().contains("bank-03")
+    };
+    assert!(!is_listed().await);
     revise_topology(&cluster, "activate bank-03 --force").await;
+    wait_until("the bank is listed", is_listed).await;
     let document = desk.run_check("first", &request).await;
     assert_approved(&document, &desk.fetch_jwks().await);
 
