@@ -91,16 +91,36 @@ So the requirements on late jobs do not yet hold on every seed.
 
 That threshold was picked so that the tests pass, and has no margin. At 15% and 16%, the simulator's overload of the workers' CPUs refuses two or three jobs of a bank within its share. At 17% the model has one new known miss: just over 0.1% of the jobs are late in a cold fourfold overload at 35 ms with two agents (0.49% at 14%). The other seeds and the separate machines were not run again.
 
+## Causes instead of thresholds
+
+The repairs above hid these causes, which traces of single runs showed.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The simulator's tests flipped with the threshold of 17% | [The refusal of a stall's backlog](bugs/stall-refuses-small-bank.md) | The threshold is gone |
+| Late checks on full ledger links | [The allowance for generation](bugs/full-ledger-links-expire-checks.md) | It ends with a queue at the leader |
+| A dead bank cost 2% | [Leases all at once, and a queue counted twice](bugs/resumed-batches-delay-each-other.md) | Nothing is lost on seed 1 |
+| A 429 took 1.85 s | A row with too little time for a batch stayed queued until 1.1 s before its cut-off | It is refused once it has waited 45% of its time. That replaces a second rule for an overload of 3 s. |
+| An overload with two agents was noticed after 2.8 s, and jobs were late | The delay that shows a queue could exceed the target's upper bound | It is 70% of the bounded target |
+| Unequal rates of two bursts, and refusals of a medium bank | Rows that left a full link together looked like growth, and doubled the target | No growth counts within 3 s of a shared queue |
+| A slow bank cost an overloaded shard a third of its rate (KD13) | The flights that started before its allowance had no room for it, and lowered the rate | They lower nothing |
+| A new leader refused 2% | The stall had lowered the throughput that it inherited | A stall's time does not count |
+
+The first window has one special case instead of two. Six rows for every group would need none, but refused up to 9% of a cold start beside a slow bank.
+
+| Also tried | Result |
+|---|---|
+| Under overload, every row waits at most 45% of its time | Ten more runs had late 429s, for rows that would have been served |
+| A refused bank's overdue rows never go before other banks | 80 more runs had late 429s |
+| Longer intervals while background rows wait | Up to 10 points more of the spare capacity where links bind, and up to 39 fewer where workers do |
+
 ## Not solved
 
 | Case | Cause |
 |---|---|
 | A cold shard with an fsync of 300 ms loses 4 to 24% of 15 s at the peak, nearly all in the first 4 s | A round takes 1.2 s, and the window only doubles. A larger first window makes a shard of low capacity late. |
-| A dead bank at 75 ms costs up to 2% of 30 s; before, 0.2% | Those rows have about as much time left as an evaluation takes. All their batches are now leased at once, which delays the next rows. |
 | Late 429s at the start of a fourfold overload, at 35 ms or with two agents | The capacity shows only after three rounds. Refusing sooner also refuses a cold start below the capacity. |
 | A saturated agent keeps up to 0.9 s in its queue | Its delay counts as the slowest bank's. A smaller allowance costs a slow bank over 10% of the goodput. |
 | A submitter's own full link, and the spare capacity of reviews | Unchanged |
 
 The interval between batches was not shortened, although it is most of the 19 ms that a check waits in the queue of four shards. At 125 batches/s of four rows, the agent machines were 60 to 80% busy at only 500 checks/s. It is now at least a third of a collection's time, where it was a quarter.
-
-These repairs have no margin, so the simulator's overload tests can flip with any change of timing. The smaller first windows are two special cases that existing tests called for, and no invariant.

@@ -42,7 +42,7 @@ A model that wrote none of the changes read every changed, removed or newly mark
 
 | Repair | State |
 |---|---|
-| `KNOWN_MISSES` | Each entry has a bound again, and one that no longer misses fails its test |
+| `KNOWN_MISSES` | Each entry has a bound again, and one that no longer misses fails its test. The five that exceeded the bounds of 28eb9ef9 are within them, or gone. Later fixes raised seven bounds of runs that this release lacked: three p99s with two agents by up to 8%, and four cold starts on slow disks, by up to 3.4 points. |
 | `overload_of_a_fast_shard_is_refused` | Unmarked. The runs with two agents have their own test. |
 | The saturated host | Requires 90% again in every run |
 | `bank_that_dies_under_load_causes_no_refusal` | At most 15 direct calls from 0.5 to 2 s. Release 28eb9ef9 allowed 16 on both paths until 2.5 s. |

@@ -503,6 +503,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Draining a group refused checks until the last agent had the revision](drain-refuses-checks.md)
 - [A bank that only one other bank reaches fails the remaining banks' checks](early-replacement-refuses-checks.md)
 - [An expired `sslcrl` was accepted](expired-crl-accepted.md)
+- [A lasting rise of the latency made the leader refuse nine checks in ten](higher-latency-collapses-window.md)
 - [An invalid job expired when only one or two members could see its error](few-findings-expire-invalid-job.md)
 - [A leader whose clocks had stopped issued successes after their deadlines](frozen-leader-extends-deadlines.md)
 - [Full ledger links expire admitted checks](full-ledger-links-expire-checks.md)
@@ -516,6 +517,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A refused check blocked its client while one agent was paused](refusal-waits-for-paused-agent.md)
 - [Checks that ended with 424 kept an idle shard overloaded](refused-checks-keep-shard-overloaded.md)
 - [A repeat inherited the refusal that the first request's deadline had caused](repeat-inherits-timeout.md)
+- [The checks that had waited for a silent bank delayed each other](resumed-batches-delay-each-other.md)
 - [A burst during another bank's outage shut all other banks out (LOAD2)](resumed-burst-bypasses-fair-queue.md)
 - [A review drained its only permitted group (LOAD8)](review-drains-its-only-group.md)
 - [A slow agent caused refusals, and verdicts that lacked a running bank](running-banks-named-missing.md)
@@ -525,6 +527,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A burst from many banks was admitted at many times the window](simultaneous-burst.md)
 - [A slow disk at both agents of a bank made an idle shard refuse checks](slow-bank-disk-causes-refusals.md)
 - [One bank's slow disk made an idle shard refuse other banks' checks](slow-disk-refuses-other-banks.md)
+- [An overloaded shard refused a bank within its share after a gap of 400 ms](stall-refuses-small-bank.md)
 - [A stale refusal could panic the leader](stale-refusal-panics-leader.md)
 - [HANG27: on a starved agent or host, admitted jobs miss their deadlines](starved-host-misses-deadlines.md)
 - [A suspended agent shortened deadlines](suspended-agent-shortens-deadlines.md)

@@ -25,7 +25,9 @@ That left up to 18 of about 385 checks late in runs in which the followers also 
 | Processes: late or expired, of about 380 | 0, 1, 1, 2, 6 | 0 in each, of 356 to 385 |
 | Shard simulator, both `overload_of_*ledger_links_is_refused`: seeds with a change of leader | Not counted | 0 of 40, each |
 
-**Open.** The test keeps its mark. A development build with the rewritten scheduler ran it beside the two other tests of overload on the same four cores, at a load average of 90 to 165. Three of the first 16 runs had 2, 5 and 12% late or expired, and were not traced. Twenty runs in a row on idle cores are still due.
+**A later regression.** The rewritten scheduler missed the 99% in six of six runs on a busy host, with 1.3 to 4% late or expired. Its allowance for the groups' generation applied wherever the queue was, and doubled that on the link.
+Commits took 400 ms, the leader handed over three times, and each new leader started rows with 450 ms left, since they had not waited in *its* queue.
+That allowance now ends while there is a queue at the leader, a row's wait counts from its arrival at the agent, and batches are smaller while commits wait behind them.
 
 **Tests.** That one keeps its workload, seed and limits. `a_load_that_fills_any_replicas_link_changes_no_leader` failed without the test of the links, and also without the longer timeouts. `a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow` has the other side.
 The first cause above has `a_redirect_after_the_move_to_the_next_leader_leaves_the_outcome_known`.

@@ -47,7 +47,7 @@ impl ForegroundDelay {
         if now.get_ms_since(self.measured_at) >= BACKGROUND_PAUSE_INTERVAL_MS {
             return 0.0;
         }
-        let add_queue = |delay_ms: f64| BACKGROUND_DELAY_FACTOR * delay_ms + BACKGROUND_QUEUE_MS;
+        let add_queue = |delay_ms: f64| MARGIN_FACTOR * delay_ms + BACKGROUND_QUEUE_MS;
         let target_ms = add_queue(self.delay_ms).min(MAX_FOREGROUND_DELAY_FACTOR * self.delay_ms);
         rate * target_ms.max(add_queue(min_ms))
     }

@@ -28,7 +28,8 @@ pub const QUEUE_RANGE_MS: Range<f64> = 30.0..230.0;
 /// The multiples of that queue which it allows in any case under a steady load, and at most for the slowest bank.
 pub const STEADY_QUEUE_FACTOR: f64 = 3.5;
 pub const BANK_QUEUE_FACTOR: f64 = 2.4;
-/// The most that it allows, apart from the network and the wait for that bank and for slow disks.
+/// The most that it allows, apart from the network and the wait for that bank and for slow disks. No shortest delay
+/// above it refuses a row.
 pub const MAX_TARGET_MS: f64 = 1000.0;
 /// The load grows if an earlier sample had under this fraction of it, and the rate exceeds its peak by this factor.
 pub const GROWTH_LOAD_RATIO: f64 = 0.72;
@@ -37,8 +38,8 @@ pub const GROWTH_RATE_FACTOR: f64 = 1.2;
 pub const LATENCY_MEMORY_MS: f64 = 2000.0;
 /// The rate is then at least that of the last sample, divided by this.
 pub const MIN_RATE_DIVISOR: f64 = 1.33;
-/// A longer delay refuses no row that can still wait.
-pub const MAX_REQUIRED_MS: f64 = 1100.0;
+/// A sudden rise of the votes' or the commits' time is latency after three such periods.
+pub const STEP_PERIOD_MS: u64 = 150;
 /// The fsyncs that a flight's two commits can wait for.
 pub const FSYNC_COUNT: f64 = 3.0;
 /// The round trips from the start of a collection to the commit of its results.
@@ -56,12 +57,8 @@ pub const MIN_STALL_ROW_COUNT: f64 = 10.0;
 /// Until there is a queue, a group may have the rows whose triples it makes in this time, within this range.
 pub const INITIAL_PRODUCTION_MS: f64 = 115.0;
 pub const INITIAL_ROW_COUNTS: Range<f64> = 2.0..10.0;
-/// The end of that range before the shard's first result: for rows whose timeouts exceed [`MIN_SHARE_MS`], which can
-/// wait for that result, and for a shard's only group, whose rows have no other group if it has failed.
-pub const LONG_TIMEOUT_ROW_COUNT: f64 = 3.0;
-pub const SINGLE_GROUP_ROW_COUNT: f64 = 6.0;
-/// Above this missing fraction of the stock, generation runs continuously, and the target allows a second queue for it.
-pub const CONTINUOUS_GENERATION_FRACTION: f64 = 0.17;
+/// The end of that range while the shard's first rows are a probe: see `Measurements::is_probing`.
+pub const PROBE_ROW_COUNT: f64 = 3.0;
 /// Arrivals below this multiple of the proven rate are no increase of the load.
 pub const STEADY_LOAD_FACTOR: f64 = 1.35;
 /// A backlog has waited for triples only if the groups lack this fraction of their stock.
@@ -69,8 +66,6 @@ pub const SHORT_STOCK_FRACTION: f64 = 0.5;
 /// The fraction of the margin that a row needs when it has not waited, and at its lease under a steady load.
 pub const NEW_ROW_MARGIN_FRACTION: f64 = 0.4;
 pub const STEADY_MARGIN_FRACTION: f64 = 0.1;
-/// Under overload, a row that has waited needs this multiple of the slowest flight.
-pub const OVERLOAD_MARGIN_FACTOR: f64 = 1.4;
 /// The fraction of their reported production that the groups are assumed to reach.
 pub const SUPPLY_FRACTION: f64 = 0.2;
 
@@ -88,8 +83,13 @@ pub const ROTATION_MS: f64 = 700.0;
 pub const CONCURRENT_BATCH_COUNT: f64 = 3.0;
 /// The fraction of a limit that one batch may take. That of a group rises to the end with a shared queue.
 pub const BATCH_FRACTIONS: Range<f64> = 0.55..0.9;
+/// That of the shard's limit on a full link, which two larger batches leave idle while both are evaluated.
+pub const FULL_LINK_BATCH_FRACTION: f64 = 0.4;
 /// The most of its spare time that a row waits for its batch to fill.
 pub const INTERVAL_FRACTION: f64 = 0.125;
+
+/// The batches of a bank that has been silent are leased this many times faster than they were formed.
+pub const RESUMPTION_SPEED_FACTOR: u64 = 4;
 
 /// While no batch can start, the queue is looked at no more often than this.
 pub const ATTEMPT_INTERVAL_MS: u64 = 4;
@@ -127,8 +127,7 @@ pub const PRIORITY_SHARES: f64 = 0.6;
 /// Bounds the pending rows, of about 2 kB each. A bank may have as many as remain free.
 pub const MAX_PENDING_ROW_COUNT: usize = 1 << 16;
 
-/// Background rows may raise the delay to this multiple of the base delay, plus [`BACKGROUND_QUEUE_MS`].
-pub const BACKGROUND_DELAY_FACTOR: f64 = 1.4;
+/// Background rows may raise the delay to [`MARGIN_FACTOR`] times the base delay, plus this.
 pub const BACKGROUND_QUEUE_MS: f64 = 50.0;
 /// The same applies to the delay without them, up to this multiple, since that includes the live rows' queue.
 pub const MAX_FOREGROUND_DELAY_FACTOR: f64 = 1.6;

@@ -49,26 +49,22 @@ pub struct QueuedRow<K> {
 }
 
 impl<K> QueuedRow<K> {
+    /// Returns the part of `required_ms` that counts for a refusal. A long delay can end at any time, so it leaves the
+    /// row [`UNREFUSED_WAIT_FRACTION`] of its time to wait.
+    pub fn limit_required_ms(&self, required_ms: f64) -> f64 {
+        let remaining_ms = self.demand.cutoff.get_ms_since(self.queued_at) as f64;
+        required_ms.min((1.0 - UNREFUSED_WAIT_FRACTION) * remaining_ms)
+    }
+
     /// Returns when the row is refused, however fast its evaluation would be.
-    pub fn compute_wait_end(&self, is_overload_lasting: bool) -> Timestamp {
+    pub fn compute_wait_end(&self) -> Timestamp {
+        let remaining_ms = self.demand.cutoff.get_ms_since(self.queued_at);
         if self.demand.class == RowClass::Background {
-            let remaining_ms = self.demand.cutoff.get_ms_since(self.queued_at) as f64;
-            return (self.queued_at).add_ms((BACKGROUND_WAIT_FRACTION * remaining_ms) as u64);
+            let wait_ms = BACKGROUND_WAIT_FRACTION * remaining_ms as f64;
+            return self.queued_at.add_ms(wait_ms as u64);
         }
-        let remaining_ms = self
-            .demand
-            .cutoff
-            .get_ms_since(self.queued_at)
-            .min(FULL_SHARE_MS);
-        (self.demand.cutoff).subtract_ms(
-            ((1.0
-                - if is_overload_lasting {
-                    UNREFUSED_WAIT_FRACTION
-                } else {
-                    MAX_WAIT_FRACTION
-                })
-                * remaining_ms as f64) as u64,
-        )
+        let reserve_ms = (1.0 - MAX_WAIT_FRACTION) * remaining_ms.min(FULL_SHARE_MS) as f64;
+        self.demand.cutoff.subtract_ms(reserve_ms as u64)
     }
 }
 

@@ -4,10 +4,7 @@
 
 use bulwark_types::time::Timestamp;
 
-use crate::constants::{
-    DELAY_SMOOTHING_MS, MARGIN_FACTOR, MAX_REQUIRED_MS, MAX_TARGET_MS, MEMORY_MS, PROOF_MS,
-    SMOOTHING_MS,
-};
+use crate::constants::*;
 
 /// Returns the part of a sample's weight that remains after `elapsed_ms`.
 pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
@@ -39,8 +36,10 @@ impl StageRate {
             (self.block_count, self.busy_ms, self.weighted_duration_ms) = (0.0, 0.0, 0.0);
         }
         let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.last_result_at, now));
-        let [decay, slow_decay] = [SMOOTHING_MS, MEMORY_MS]
-            .map(|time_constant_ms| compute_decay(elapsed_ms, time_constant_ms));
+        let decay = compute_decay(elapsed_ms, SMOOTHING_MS);
+        // The time by which a stall has delayed this row does not count against the throughput.
+        let stall_ms = duration_ms.saturating_sub((GROWTH_FACTOR * mean_ms) as u64);
+        let slow_decay = compute_decay(elapsed_ms.saturating_sub(stall_ms), MEMORY_MS);
         self.total_block_count += block_count;
         self.last_duration_ms = duration_ms;
         let block_count = block_count as f64;
@@ -109,15 +108,13 @@ impl Delay {
         self.recent_ms
     }
 
-    fn compute_weight(&self, now: Timestamp) -> f64 {
-        compute_decay(
-            now.get_ms_since(self.sampled_at.unwrap_or_default()),
-            MEMORY_MS,
-        )
+    fn compute_weight(&self, time_constant_ms: f64, now: Timestamp) -> f64 {
+        let elapsed_ms = now.get_ms_since(self.sampled_at.unwrap_or_default());
+        compute_decay(elapsed_ms, time_constant_ms)
     }
 
     pub fn get_peak_ms(&self, now: Timestamp) -> f64 {
-        self.compute_weight(now) * self.peak_ms
+        self.compute_weight(MEMORY_MS, now) * self.peak_ms
     }
 
     pub fn get_min_ms(&self) -> f64 {
@@ -127,13 +124,68 @@ impl Delay {
     /// Returns the delay behind `queue_ms` of work. It is the shortest one on an idle shard, and even that is forgotten, so
     /// a slow sample cannot refuse the rows that would replace it.
     pub fn predict_ms(&self, queue_ms: f64, now: Timestamp) -> f64 {
-        let min_ms = self.compute_weight(now) * self.min_ms.min(MAX_REQUIRED_MS);
+        let min_ms = self.compute_weight(PROOF_MS, now) * self.min_ms.min(MAX_TARGET_MS);
         self.recent_ms.min(min_ms + queue_ms)
     }
 
     /// Returns the margin for `delay_ms`, on the part that exceeds the shortest delay.
     pub fn compute_margin_ms(&self, delay_ms: f64) -> f64 {
         (MARGIN_FACTOR - 1.0) * (delay_ms - self.min_ms).max(0.0)
+    }
+}
+
+/// A delay without a queue. It falls with any shorter sample.
+///
+/// Invariant: it rises only to a delay that the scheduler's own load cannot have caused. A queue builds up gradually,
+/// and grows until rows are held back. So a delay that doubles at once and then stays constant is latency.
+#[derive(Default)]
+pub struct Baseline {
+    /// 0 until a rise has been confirmed.
+    confirmed_ms: f64,
+    /// The start and the shortest sample of each period of [`STEP_PERIOD_MS`] since such a step.
+    periods: Vec<(Timestamp, f64)>,
+    pub delay: Delay,
+}
+
+impl Baseline {
+    pub fn add_sample(&mut self, delay_ms: f64, has_backlog: bool, now: Timestamp) {
+        let max_ms = GROWTH_FACTOR * self.get_min_ms() + QUEUE_RANGE_MS.start;
+        let is_step = self.delay.sampled_at.is_some()
+            && self.delay.recent_ms < (QUEUE_FRACTION * max_ms).min(delay_ms / MARGIN_FACTOR);
+        self.delay.add_sample(delay_ms, now);
+        self.confirmed_ms = self.confirmed_ms.min(delay_ms);
+        if has_backlog || delay_ms <= max_ms {
+            return self.periods.clear();
+        }
+        match &mut self.periods[..] {
+            [] if !is_step => {}
+            [.., (start, min_ms)] if now < start.add_ms(STEP_PERIOD_MS) => {
+                *min_ms = min_ms.min(delay_ms)
+            }
+            // The first period has the messages that were in transit.
+            &mut [_, (_, earlier_ms), (_, later_ms)] => {
+                if later_ms <= GROWTH_RATE_FACTOR * earlier_ms {
+                    self.confirmed_ms = earlier_ms.min(later_ms);
+                    return self.periods.clear();
+                }
+                self.periods[2] = (now, delay_ms);
+            }
+            _ => self.periods.push((now, delay_ms)),
+        }
+    }
+
+    /// Records that a smaller load has not shortened the recent delay.
+    pub fn confirm_recent(&mut self) {
+        self.confirmed_ms = self.delay.recent_ms;
+    }
+
+    pub fn get_confirmed_ms(&self) -> f64 {
+        self.confirmed_ms
+    }
+
+    /// Returns the confirmed delay, or else the shortest one.
+    pub fn get_min_ms(&self) -> f64 {
+        self.confirmed_ms.max(self.delay.min_ms)
     }
 }
 

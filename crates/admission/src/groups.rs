@@ -45,7 +45,8 @@ pub struct GroupLoad {
     pub lease_ms: f64,
     /// The same from the start of its collection. It has a wider margin, since a discarded row wastes its banks' work.
     pub required_ms: f64,
-    /// The time of the slowest flight under overload. Such a shard always has rows with that much left.
+    /// The time of the slowest flight, unless the load is steady. Under overload it has a margin, since such a shard
+    /// always has rows with that much left.
     pub overload_ms: f64,
     /// The same for the slowest lease. Batches that are ready together delay each other.
     pub overload_lease_ms: f64,
@@ -55,7 +56,7 @@ impl GroupLoad {
     /// Returns the time that `row` needs from the start of its collection. A row that has not waited cannot have more
     /// left than its timeout gives it, so only the others need the time of the slowest flight.
     pub fn compute_required_ms<K>(&self, row: &QueuedRow<K>, now: Timestamp) -> f64 {
-        let has_waited = now >= row.queued_at.add_ms(REVIEW_MS);
+        let has_waited = now >= row.demand.received_at.add_ms(REVIEW_MS);
         self.required_ms
             .max(f64::from(has_waited) * self.overload_ms)
     }
@@ -84,12 +85,14 @@ pub struct ShardLoad {
     pub shard: Limit,
     /// The multiple of its limit up to which a batch may start. It is above 1 while rows wait for a silent bank.
     collection_factor: f64,
+    /// The rows that may start beyond the limits, since they will only wait for a silent bank.
+    unlimited_row_count: u64,
     /// The blocks that may be in flight with a background row.
     pub max_background_block_count: f64,
     /// The fraction of a group's limit that one batch may take.
     batch_fraction: f64,
-    /// The blocks of a batch that keeps a full link from the log and the callbacks for no longer than its queue.
-    max_batch_block_count: f64,
+    /// The same for the shard's limit. It is lower while commits wait behind the calls of a batch.
+    shard_batch_fraction: f64,
     /// The time that a collection takes.
     pub collection_ms: f64,
 }
@@ -105,32 +108,38 @@ impl ShardLoad {
         let Measurements {
             window,
             collection,
-            commit,
             evaluation,
             ..
         } = measurements;
+        let commit = &measurements.commit.delay;
         let (target_ms, conditions) = (window.compute_target_ms(), window.get_conditions());
         let leased_count: u64 = supplies
             .iter()
             .map(|supply| supply.leased_block_count)
             .sum();
-        let work_ms = (leased_count + collecting.block_count) as f64
-            / window.get_rate().max(f64::MIN_POSITIVE);
-        let [collection_ms, shard_ms, commit_ms] =
-            [collection, evaluation, commit].map(|delay| delay.predict_ms(work_ms, now));
+        let rate = (window.get_rate().max(window.smoothed_rate)).max(f64::MIN_POSITIVE);
+        let work_ms = (leased_count + collecting.block_count) as f64 / rate;
+        // A stage's queue is at most its own rows, so one that has drained refuses no row.
+        let collection_ms = collection.predict_ms(collecting.block_count as f64 / rate, now);
+        let commit_ms = commit.predict_ms(work_ms, now);
+        let shard_ms = evaluation.predict_ms(leased_count as f64 / rate, now);
         let slowest_ms = window
             .delay
             .get_peak_ms(now)
             .min(RATE_MARGIN_FACTOR * target_ms)
             .max(work_ms.min(target_ms));
-        let max_initial_row_count = measurements.get_max_initial_row_count(supplies.len());
+        let max_initial_row_count = match measurements.is_probing(supplies.len()) {
+            true => PROBE_ROW_COUNT,
+            false => INITIAL_ROW_COUNTS.end,
+        };
         let build_group = |&supply: &GroupSupply| {
             let rate = supply.rate.compute_service_rate(now);
             let compute_work_ms =
                 |block_count: u64| block_count as f64 / rate.max(f64::MIN_POSITIVE);
             // The rate is only a lower bound, so under a steady load it can only shorten the measured duration.
             let max_ms = (supply.rate.compute_duration_ms(now) + commit_ms).max(
-                f64::from(!conditions.is_steady && rate > 0.0) * (target_ms - conditions.bank_ms),
+                f64::from(!conditions.is_steady && rate > 0.0)
+                    * (target_ms - conditions.bank_ms).min(MAX_TARGET_MS),
             );
             let evaluation_ms = compute_work_ms(supply.leased_block_count)
                 .min(max_ms)
@@ -176,12 +185,13 @@ impl ShardLoad {
                 overload_lease_ms: f64::from(is_overloaded)
                     * (evaluation.get_peak_ms(now) + commit.get_peak_ms(now)).min(target_ms),
                 overload_ms: (f64::from(is_overloaded)
-                    * OVERLOAD_MARGIN_FACTOR
-                    * slowest_ms.max(batch_ms))
-                .max(
-                    f64::from(!conditions.is_steady)
-                        * (collection_ms + evaluation_ms + commit_ms + all_margin_ms),
-                ),
+                    * (MARGIN_FACTOR * slowest_ms.max(batch_ms)
+                        - (MARGIN_FACTOR - 1.0) * conditions.base_ms))
+                    .max(
+                        f64::from(!conditions.is_steady)
+                            * (collection_ms + evaluation_ms + commit_ms + all_margin_ms)
+                                .max(slowest_ms),
+                    ),
             }
         };
         let groups = Vec::from_iter(supplies.iter().map(build_group));
@@ -194,10 +204,13 @@ impl ShardLoad {
             },
             groups,
             collection_factor: 1.0 + f64::from(conditions.is_steady) * suspension_ms / target_ms,
+            unlimited_row_count: u64::from(
+                measurements.suspension_count > 0 && !is_overloaded && !window.has_queue(),
+            ) * (MAX_ROW_COUNT as u64).saturating_sub(collecting.row_count),
             max_background_block_count: 0.0,
-            max_batch_block_count: match measurements.has_commit_queue(now) {
-                true => MIN_STALL_MS * window.get_rate(),
-                false => f64::INFINITY,
+            shard_batch_fraction: match measurements.has_commit_queue(now) {
+                true => FULL_LINK_BATCH_FRACTION,
+                false => BATCH_FRACTIONS.start,
             },
             // A shared queue is part of each group's duration, so a group can take more than its rate shows.
             batch_fraction: (BATCH_FRACTIONS.start
@@ -228,7 +241,8 @@ impl ShardLoad {
         };
         group.supply.is_available
             && added.block_count <= group.free_block_count
-            && self.measure_usage(group_index, added) <= self.collection_factor
+            && (added.row_count <= self.unlimited_row_count
+                || self.measure_usage(group_index, added) <= self.collection_factor)
             && (class != RowClass::Background || has_spare_capacity())
     }
 
@@ -243,10 +257,11 @@ impl ShardLoad {
         let group = &self.groups[group_index];
         let row_count = (0.75 * group.supply.peak_block_count as f64
             / row_block_count.max(1) as f64)
-            .min(self.max_batch_block_count / row_block_count.max(1) as f64)
             .min(self.batch_fraction * group.limit.count_max_rows(row_block_count))
-            .min(BATCH_FRACTIONS.start * self.shard.count_max_rows(row_block_count));
-        (row_count.round() as u64).clamp(1, MAX_ROW_COUNT as u64)
+            .min(self.shard_batch_fraction * self.shard.count_max_rows(row_block_count));
+        (row_count.round() as u64)
+            .max(self.unlimited_row_count)
+            .clamp(1, MAX_ROW_COUNT as u64)
     }
 
     /// Returns the interval between batches while triples are short.
@@ -262,6 +277,12 @@ impl ShardLoad {
     /// Returns the least of `get_value` over the groups, or 0 without one.
     pub fn find_minimum(&self, get_value: impl Fn(&GroupLoad) -> f64) -> f64 {
         (self.groups.iter().map(get_value).reduce(f64::min)).unwrap_or(0.0)
+    }
+
+    /// Adds a row of a new batch.
+    pub fn start_row(&mut self, group_index: usize, added: Amount) {
+        self.unlimited_row_count = self.unlimited_row_count.saturating_sub(added.row_count);
+        self.add_rows(group_index, added);
     }
 
     /// Adds rows that are leased, or have been reserved for a group.

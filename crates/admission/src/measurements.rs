@@ -10,7 +10,7 @@ use bulwark_types::{ids::GroupId, time::Timestamp};
 use crate::{
     constants::*,
     demand::{Batch, RowDemand},
-    estimates::Delay,
+    estimates::{Baseline, Delay},
     supply::GroupSupply,
     window::{Conditions, Flight, Window},
 };
@@ -19,20 +19,18 @@ use crate::{
 pub struct Measurements {
     pub window: Window,
     /// From the start of a batch until half of its banks have voted, from then until all have, and the sum.
-    majority: Delay,
+    majority: Baseline,
     slowest_bank: Delay,
     pub collection: Delay,
     /// The same for the rows that were suspended.
     pub suspension: Delay,
+    /// The rows that have been suspended since the last ordinary collection.
+    pub suspension_count: u64,
     /// From the proposal of a lease to its commit, and to that of its results.
-    pub commit: Delay,
+    pub commit: Baseline,
     pub evaluation: Delay,
-    /// The time of a commit without load: the shortest since one was last measured that way.
-    base_commit_ms: Option<f64>,
-    /// When more than a few rows were last in flight.
-    pub busy_time: Timestamp,
-    /// Whether a batch has been suspended. Its rows give no result soon, so the window must not wait for one.
-    has_suspended_batch: bool,
+    /// Whether rows wait for capacity, or have lately been refused for it.
+    pub has_backlog: bool,
     /// The size of the last queued row.
     pub row_block_count: u64,
     /// The shortest timeout of a recent row, and when it is forgotten.
@@ -82,19 +80,21 @@ impl Measurements {
     pub fn record_majority(&mut self, batch: Batch, now: Timestamp) {
         if let Some((_, majority_time @ None)) = self.batch_flights.get_mut(&batch) {
             *majority_time = Some(now);
-            (self.majority).add_sample(now.get_ms_since(batch.formed_at) as f64, now);
+            let duration_ms = now.get_ms_since(batch.formed_at) as f64;
+            (self.majority).add_sample(duration_ms, self.has_backlog, now);
             // A batch that another has overtaken waits in no shared queue.
             self.unanswered_batches = self.unanswered_batches.split_off(&(batch.sequence + 1));
         }
     }
 
     pub fn record_suspension(&mut self, batch: Batch) {
-        self.has_suspended_batch = true;
+        self.suspension_count += 1;
         self.unanswered_batches.remove(&batch.sequence);
         self.batch_flights.remove(&batch);
     }
 
     pub fn record_collection(&mut self, batch: Batch, now: Timestamp) {
+        self.suspension_count = 0;
         self.record_majority(batch, now);
         if let Some(&(_, Some(time))) = self.batch_flights.get(&batch) {
             self.slowest_bank
@@ -107,13 +107,11 @@ impl Measurements {
         // A single commit that is so much slower than all other delays is that of a stall.
         let usual_ms = self
             .commit
+            .delay
             .get_recent_ms()
-            .max(self.majority.get_recent_ms());
+            .max(self.majority.delay.get_recent_ms());
         if duration_ms as f64 <= (GROWTH_FACTOR * usual_ms + MIN_STALL_MS).max(MAX_TARGET_MS) {
-            self.commit.add_sample(duration_ms as f64, now);
-            let base_ms =
-                (self.base_commit_ms).filter(|_| now.subtract_ms(duration_ms) <= self.busy_time);
-            self.base_commit_ms = Some(base_ms.unwrap_or(f64::INFINITY).min(duration_ms as f64));
+            (self.commit).add_sample(duration_ms as f64, self.has_backlog, now);
         }
     }
 
@@ -126,32 +124,27 @@ impl Measurements {
             && (missing_row_count > MIN_STALL_ROW_COUNT || self.window.get_rate() == 0.0)
         {
             self.stall_end = now;
-            self.commit.clear_recent();
+            self.commit.delay.clear_recent();
         }
     }
 
-    /// Returns the most rows that each of `group_count` groups may have in flight without a proven rate.
-    pub fn get_max_initial_row_count(&self, group_count: usize) -> f64 {
-        if self.window.get_rate() > 0.0 {
-            INITIAL_ROW_COUNTS.end
-        } else if (self.shortest_timeout).is_some_and(|(timeout_ms, _)| timeout_ms > MIN_SHARE_MS) {
-            LONG_TIMEOUT_ROW_COUNT
-        } else if group_count == 1 && !self.has_suspended_batch {
-            SINGLE_GROUP_ROW_COUNT
-        } else {
-            INITIAL_ROW_COUNTS.end
-        }
+    /// Returns whether the shard has no result yet, and a larger first window would only put more rows at risk: they
+    /// can all wait for that result, or have no other of `group_count` groups to move to if theirs has failed.
+    pub fn is_probing(&self, group_count: usize) -> bool {
+        let can_wait =
+            (self.shortest_timeout).is_some_and(|(timeout_ms, _)| timeout_ms > MIN_SHARE_MS);
+        self.window.get_rate() == 0.0 && (can_wait || group_count == 1)
     }
 
-    /// Returns whether a recent commit has waited in a long queue, as on a full link.
+    /// Returns whether a recent commit has waited in a queue, as on a full link.
     pub fn has_commit_queue(&self, now: Timestamp) -> bool {
-        let max_ms = GROWTH_FACTOR * self.base_commit_ms.unwrap_or(0.0) + MAX_SHARED_QUEUE_MS;
-        self.window.has_queue() && self.commit.get_peak_ms(now) > max_ms
+        let max_ms = GROWTH_FACTOR * self.commit.get_min_ms() + QUEUE_RANGE_MS.start;
+        self.window.has_queue() && self.commit.delay.get_peak_ms(now) > max_ms
     }
 
     /// Returns by how much most banks' votes have lately exceeded their shortest time.
     pub fn measure_shared_wait_ms(&self) -> f64 {
-        self.majority.get_recent_ms() - self.majority.get_min_ms()
+        self.majority.delay.get_recent_ms() - self.majority.get_min_ms()
     }
 
     /// Returns the time after which half of a batch's votes show a shared queue.
@@ -199,7 +192,12 @@ impl Measurements {
                     Some(flight) if flight.started_at < self.stall_end => {
                         (self.window).record_stalled_results(&flight, block_count, now)
                     }
-                    Some(flight) => self.window.record_results(&flight, block_count, now),
+                    Some(flight) => {
+                        if self.window.record_results(&flight, block_count, now) {
+                            self.majority.confirm_recent();
+                            self.commit.confirm_recent();
+                        }
+                    }
                 }
                 if leased_at >= self.stall_end {
                     (self.evaluation).add_sample(now.get_ms_since(leased_at) as f64, now);
@@ -238,31 +236,39 @@ impl Measurements {
         let shortfalls =
             (groups.iter()).map(|supply| supply.measure_shortfall(supply.stock_block_count));
         let shortfall = shortfalls.sum::<f64>() / groups.len().max(1) as f64;
-        let compute_ramp =
-            |start: f64| ((shortfall - start) / BACKGROUND_STOCK_FRACTION).clamp(0.0, 1.0);
-        let majority_ms = self.majority.get_recent_ms();
+        let majority_ms = self.majority.delay.get_recent_ms();
         // A full link can delay commits far more than votes, but not without load, nor at one that it has carried.
         let base_commit_ms = match is_steady {
-            true => self.commit.get_recent_ms(),
-            false => self.base_commit_ms.unwrap_or(0.0),
+            true => self.commit.delay.get_recent_ms(),
+            false => self.commit.get_min_ms(),
         };
         let disk_ms = (base_commit_ms - MARGIN_FACTOR * majority_ms).max(0.0);
         let commit_queue_ms =
-            self.commit.get_recent_ms() - GROWTH_FACTOR * base_commit_ms - SHARED_QUEUE_MS;
+            self.commit.delay.get_recent_ms() - GROWTH_FACTOR * base_commit_ms - SHARED_QUEUE_MS;
+        let [vote_ms, commit_ms] = [&self.majority, &self.commit].map(Baseline::get_confirmed_ms);
         Conditions {
+            base_ms: compute_round_trips_ms(vote_ms, commit_ms)
+                + FSYNC_COUNT * (commit_ms - MARGIN_FACTOR * vote_ms).max(0.0),
             queue_ms,
-            bank_ms: (RATE_MARGIN_FACTOR * self.slowest_bank.get_recent_ms())
+            bank_ms: (MARGIN_FACTOR * self.slowest_bank.get_recent_ms())
                 .min(BANK_QUEUE_FACTOR * queue_ms),
             disk_ms: (FSYNC_COUNT * disk_ms).min(MARGIN_FACTOR * MAX_TARGET_MS),
-            generation_ms: queue_ms
-                * (compute_ramp(0.0) + compute_ramp(CONTINUOUS_GENERATION_FRACTION)),
+            generation_ms: GROWTH_FACTOR * queue_ms * (shortfall / SHORT_STOCK_FRACTION).min(1.0),
             is_steady,
             shared_queue_ms: (majority_ms - self.compute_max_majority_ms(SHARED_QUEUE_MS))
                 .max(commit_queue_ms)
                 .max(0.0),
-            round_trips_ms: ROUND_TRIP_COUNT * self.majority.get_min_ms(),
+            round_trips_ms: compute_round_trips_ms(
+                self.majority.get_min_ms(),
+                self.commit.get_min_ms(),
+            ),
         }
     }
+}
+
+/// Returns the time of a flight's round trips. A bank's agents can delay the votes, and the disks a commit.
+fn compute_round_trips_ms(vote_ms: f64, commit_ms: f64) -> f64 {
+    GROWTH_FACTOR * vote_ms + (ROUND_TRIP_COUNT - GROWTH_FACTOR) * vote_ms.min(commit_ms)
 }
 
 fn remove_first_entries<K: Ord, V>(map: &mut BTreeMap<K, V>, is_outdated: impl Fn(&K) -> bool) {

@@ -66,6 +66,11 @@ impl<K: Copy + Ord> Flow<K> {
         (self.rows).binary_search_by_key(&(demand.cutoff, key), |row| (row.demand.cutoff, row.key))
     }
 
+    /// Returns whether its bank offers no more than about an equal share of what is served.
+    fn is_within_share(&self) -> bool {
+        self.demand_shares < SMALL_BANK_SHARES
+    }
+
     fn get_first_cutoff(&self) -> Timestamp {
         self.rows
             .front()
@@ -114,7 +119,7 @@ impl Ranking {
         let usage = flow.usage / compute_share(cutoff, self.now);
         let (tier, usage) = match self.has_overdue_row {
             true if flow.demand_shares < PRIORITY_SHARES => (0, usage),
-            true if flow.demand_shares < SMALL_BANK_SHARES && self.is_overdue(flow) => (0, usage),
+            true if flow.is_within_share() && self.is_overdue(flow) => (0, usage),
             true if self.is_overdue(flow) => (1, 0.0),
             _ => (2, usage),
         };
@@ -234,6 +239,10 @@ impl<K: Copy + Ord> FairQueue<K> {
         self.offered_block_count / SMOOTHING_MS
     }
 
+    pub fn is_within_share(&self, demand: &RowDemand) -> bool {
+        (self.flows.get(&get_flow_id(demand))).is_some_and(Flow::is_within_share)
+    }
+
     pub fn has_new_rows(&self) -> bool {
         (self.flows.iter()).any(|(id, flow)| id.0 == RowClass::New && !flow.rows.is_empty())
     }
@@ -306,14 +315,24 @@ impl<K: Copy + Ord> FairQueue<K> {
             || outlook.backlog_ms * FULL_SHARE_MS < REVIEW_MS * cutoff.get_ms_since(now)
             || index == 0
             || (index as f64) < MIN_BANK_QUEUE_LENGTH * (1.0 - flow.overload_fraction)
-            || (index < SMALL_BANK_QUEUE_LENGTH && flow.demand_shares < SMALL_BANK_SHARES)
+            || (index < SMALL_BANK_QUEUE_LENGTH && flow.is_within_share())
         {
             return true;
         }
-        let spare_ms = cutoff.get_ms_since(now) as f64 - outlook.required_ms;
+        let required_ms = match age_ms > REVIEW_MS {
+            true => row.limit_required_ms(outlook.required_ms),
+            false => outlook.required_ms.min(MAX_TARGET_MS),
+        };
+        let spare_ms = cutoff.get_ms_since(now) as f64 - required_ms;
+        // The first forecast of an overload is too low, which must not cost a bank whose load has not risen.
+        let fair_fraction = match flow.arrivals <= MARGIN_FACTOR * flow.lasting_arrivals
+            && flow.overload_fraction < MIN_OVERLOAD_FRACTION
+        {
+            true => MARGIN_FACTOR * FAIR_WAIT_FRACTION,
+            false => FAIR_WAIT_FRACTION,
+        };
         let wait_ms = spare_ms
-            * (FAIR_WAIT_FRACTION
-                - flow.overload_fraction * (FAIR_WAIT_FRACTION - OVERLOAD_WAIT_FRACTION));
+            * (fair_fraction - flow.overload_fraction * (fair_fraction - OVERLOAD_WAIT_FRACTION));
         if self.predict_fair_blocks(flow.estimate_blocks(index + 1), cutoff, wait_ms)
             <= outlook.forecast.count_blocks(wait_ms)
         {
@@ -321,7 +340,7 @@ impl<K: Copy + Ord> FairQueue<K> {
         }
         let fraction = if age_ms > REVIEW_MS {
             // It has no chance even if the forecast is too low.
-            MARGIN_FACTOR
+            RATE_MARGIN_FACTOR
         } else if !outlook.is_overloaded {
             PREDICTED_WAIT_FRACTION
         } else if flow.overload_fraction < MIN_OVERLOAD_FRACTION {

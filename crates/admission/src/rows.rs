@@ -26,7 +26,8 @@ pub enum Stage {
     Collecting(Batch),
     /// It holds no capacity.
     Suspended(Batch),
-    Ready(Batch),
+    /// With the earliest time of its lease.
+    Ready(Batch, Timestamp),
 }
 
 pub struct PendingRows<K> {
@@ -67,13 +68,13 @@ impl<K: Copy + Ord> PendingRows<K> {
     ) {
         let update_sum = |sum: &mut Amount| *sum = apply(*sum, demand.into());
         update_sum(self.banks.entry(demand.bank).or_default());
-        if let Stage::Collecting(batch) | Stage::Ready(batch) = stage {
+        if let Stage::Collecting(batch) | Stage::Ready(batch, _) = stage {
             update_sum(self.reservations.entry(batch.group).or_default());
         }
         match stage {
             Stage::Collecting(_) => update_sum(&mut self.collecting),
             Stage::Suspended(_) => update_sum(&mut self.suspended),
-            Stage::QueuedSince(..) | Stage::Ready(_) => {}
+            Stage::QueuedSince(..) | Stage::Ready(..) => {}
         }
     }
 
@@ -98,7 +99,7 @@ impl<K: Copy + Ord> PendingRows<K> {
                     batch,
                 })
             }
-            Stage::Ready(_) => _ = self.ready_keys.insert(rank_ready_row(key, &demand)),
+            Stage::Ready(..) => _ = self.ready_keys.insert(rank_ready_row(key, &demand)),
             Stage::Collecting(_) | Stage::Suspended(_) => {}
         }
     }
@@ -108,7 +109,7 @@ impl<K: Copy + Ord> PendingRows<K> {
             self.update_sums(&demand, stage, Sub::sub);
             match stage {
                 Stage::QueuedSince(..) => self.get_queue(demand.class).remove_row(key, &demand),
-                Stage::Ready(_) => _ = self.ready_keys.remove(&rank_ready_row(key, &demand)),
+                Stage::Ready(..) => _ = self.ready_keys.remove(&rank_ready_row(key, &demand)),
                 Stage::Collecting(_) | Stage::Suspended(_) => {}
             }
         }
@@ -146,9 +147,9 @@ impl<K: Copy + Ord> PendingRows<K> {
     }
 
     /// Iterates over the ready rows in the order of their leases.
-    pub fn list_ready_rows(&self) -> impl Iterator<Item = (K, RowDemand, Batch)> {
+    pub fn list_ready_rows(&self) -> impl Iterator<Item = (K, RowDemand, Batch, Timestamp)> {
         (self.ready_keys.iter()).filter_map(|&(_, _, key)| match self.get_row(key)? {
-            (demand, Stage::Ready(batch)) => Some((key, demand, batch)),
+            (demand, Stage::Ready(batch, time)) => Some((key, demand, batch, time)),
             _ => None,
         })
     }

@@ -103,6 +103,8 @@ pub struct Scheduler<K> {
     stale_until: Timestamp,
     /// The last batch of each group.
     last_batches: BTreeMap<GroupId, Batch>,
+    /// When the newest batch that is ready after a suspension was formed, and when it may be leased.
+    last_resumption: (Timestamp, Timestamp),
     /// The interval that the banks of the last batch need.
     base_interval_ms: f64,
     /// The shards that send batches to the same agents, with this one.
@@ -110,7 +112,6 @@ pub struct Scheduler<K> {
     /// No batch starts before `paced_until`, and the queue is not looked at before `attempt_time`.
     paced_until: Timestamp,
     attempt_time: Timestamp,
-    overloaded_since: Timestamp,
     overloaded_until: Timestamp,
     status: SchedulerStatus,
     decisions: Vec<Decision<K>>,
@@ -129,11 +130,11 @@ impl<K> Default for Scheduler<K> {
             review_time: Timestamp::default(),
             stale_until: Timestamp::default(),
             last_batches: BTreeMap::new(),
+            last_resumption: Default::default(),
             base_interval_ms: 0.0,
             shard_count: 1,
             paced_until: Timestamp::default(),
             attempt_time: Timestamp::default(),
-            overloaded_since: Timestamp::default(),
             overloaded_until: Timestamp::default(),
             status: SchedulerStatus::default(),
             decisions: Vec::new(),
@@ -187,7 +188,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         match self.rows.get_row(key) {
             Some((demand, Stage::Collecting(batch))) => {
                 self.measurements.record_collection(batch, now);
-                self.rows.insert_row(key, demand, Stage::Ready(batch));
+                self.rows.insert_row(key, demand, Stage::Ready(batch, now));
             }
             // Any number of rows can be suspended, so those that can wait pass the queue again.
             Some((demand, Stage::Suspended(batch)))
@@ -198,10 +199,25 @@ impl<K: Copy + Ord> Scheduler<K> {
             Some((demand, Stage::Suspended(batch))) => {
                 let duration_ms = now.get_ms_since(batch.formed_at) as f64;
                 self.measurements.suspension.add_sample(duration_ms, now);
-                self.rows.insert_row(key, demand, Stage::Ready(batch));
+                let lease_time = self.schedule_resumption(batch, demand.cutoff);
+                (self.rows).insert_row(key, demand, Stage::Ready(batch, lease_time));
             }
             _ => {}
         }
+    }
+
+    /// Returns when a suspended row of `batch` may be leased. A silent bank's batches become ready at once. Those whose
+    /// `cutoff` is near keep a part of their spacing, so that the oldest do not share their groups with all others.
+    fn schedule_resumption(&mut self, batch: Batch, cutoff: Timestamp) -> Timestamp {
+        let (formed_at, lease_time) = &mut self.last_resumption;
+        if batch.formed_at < *formed_at {
+            return self.now;
+        }
+        let is_near = cutoff.get_ms_since(self.now) as f64 <= MARGIN_FACTOR * MAX_TARGET_MS;
+        let gap_ms = u64::from(is_near) * batch.formed_at.get_ms_since(*formed_at).min(REVIEW_MS);
+        *lease_time = (lease_time.add_ms(gap_ms / RESUMPTION_SPEED_FACTOR)).max(self.now);
+        *formed_at = batch.formed_at;
+        *lease_time
     }
 
     /// Removes a row that ends without a lease. No later decision concerns it, even if it has been refused.
@@ -276,9 +292,9 @@ impl<K: Copy + Ord> Scheduler<K> {
             },
         }
         self.review_new_rows(load, required_ms);
-        if load.shard.used.row_count as f64 > INITIAL_ROW_COUNTS.start {
-            self.measurements.busy_time = now;
-        }
+        let queue = &self.rows.queue;
+        self.measurements.has_backlog = self.is_overloaded(now)
+            || queue.count_blocks() as f64 > REVIEW_MS as f64 * queue.compute_offered_rate();
         self.status = SchedulerStatus {
             window_row_count: load.shard.count_max_rows(self.measurements.row_block_count),
             delay_ms: self.measurements.window.get_delay_ms(),
@@ -338,7 +354,12 @@ impl<K: Copy + Ord> Scheduler<K> {
     fn lease_ready_rows(&mut self, load: &mut ShardLoad) {
         let (mut leases, mut late_keys) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
         let (mut full_groups, leased) = (Vec::new(), load.shard.used);
-        for (key, demand, batch) in self.rows.list_ready_rows() {
+        let mut poll_time = None::<Timestamp>;
+        for (key, demand, batch, lease_time) in self.rows.list_ready_rows() {
+            if self.now < lease_time {
+                poll_time = Some(poll_time.map_or(lease_time, |time| time.min(lease_time)));
+                continue;
+            }
             if let Some(index) = load.find_group(batch.group, &demand) {
                 let (group, remaining_ms) =
                     (&load.groups[index], demand.cutoff.get_ms_since(self.now));
@@ -362,6 +383,9 @@ impl<K: Copy + Ord> Scheduler<K> {
         let stocks = (load.groups.iter()).map(|group| group.supply.stock_block_count);
         let leased_block_count = load.shard.used.block_count - leased.block_count;
         (self.forecaster).record_stock(stocks.fold(0, u64::saturating_add), leased_block_count);
+        poll_time
+            .into_iter()
+            .for_each(|time| self.request_poll(time));
         if !full_groups.is_empty() {
             self.request_poll(self.now.add_ms(REVIEW_INTERVAL_MS));
         }

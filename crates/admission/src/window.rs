@@ -35,6 +35,7 @@ pub struct Flight {
     /// The blocks in flight, with its own.
     block_count: f64,
     is_alone: bool,
+    bank_ms: f64,
     earlier_sample: Sample,
     earlier_peak_rate: f64,
     ended_block_count: u64,
@@ -45,6 +46,8 @@ pub struct Flight {
 pub struct Conditions {
     /// The queue that keeps the limiting resource busy.
     pub queue_ms: f64,
+    /// What the confirmed delays of the network and the disks add up to in a flight.
+    pub base_ms: f64,
     /// What the slowest bank, the replicas' disks and the groups' generation add to a flight.
     pub bank_ms: f64,
     pub disk_ms: f64,
@@ -79,8 +82,8 @@ pub struct Window {
     latency_ms: f64,
     min_latency_ms: Option<f64>,
     confirmed_until: Timestamp,
-    /// The sample with which a smaller load is compared, while the delay exceeds the target.
-    excess: Option<Sample>,
+    /// Since when the delay exceeds the target, and the sample with which a smaller load is compared.
+    excess: Option<(Timestamp, Option<Sample>)>,
     queue_end: Timestamp,
     /// The same for a shared queue, which oscillates unless the batches keep close to its rate.
     shared_queue_end: Timestamp,
@@ -94,6 +97,9 @@ impl Window {
 
     pub fn advance_time(&mut self, conditions: Conditions, now: Timestamp) {
         self.conditions = conditions;
+        if !conditions.is_steady {
+            self.conditions.base_ms = conditions.base_ms.min(self.sample.delay_ms);
+        }
         let elapsed_ms = now.get_ms_since(mem::replace(&mut self.updated_at, now));
         let decay = compute_decay(elapsed_ms, PROOF_MS);
         (self.rate, self.proven_rate) = (decay * self.rate, decay * self.proven_rate);
@@ -115,6 +121,7 @@ impl Window {
             block_count: (block_count + other_count) as f64,
             is_alone: (block_count + other_count) as f64
                 <= INITIAL_ROW_COUNTS.start * row_block_count as f64,
+            bank_ms: self.conditions.bank_ms,
             earlier_sample: self.sample,
             earlier_peak_rate: self.peak_rate,
             ended_block_count: self.ended_block_count,
@@ -151,8 +158,8 @@ impl Window {
         }
     }
 
-    /// Records that `block_count` blocks of `flight` have their results.
-    pub fn record_results(&mut self, flight: &Flight, block_count: u64, now: Timestamp) {
+    /// Records that `block_count` blocks of `flight` have their results. Returns whether their delay has proven to be latency.
+    pub fn record_results(&mut self, flight: &Flight, block_count: u64, now: Timestamp) -> bool {
         self.record_end(block_count);
         let elapsed_ms = now.get_ms_since(mem::replace(&mut self.sampled_at, now));
         let flight_ms = now.get_ms_since(flight.started_at).max(1) as f64;
@@ -166,16 +173,20 @@ impl Window {
         self.update_latency(flight, elapsed_ms, now);
         self.update_rate(
             awaited_count / flight_ms.max(self.sample.delay_ms),
+            (self.conditions.bank_ms - flight.bank_ms).max(0.0),
             elapsed_ms,
         );
-        self.compare_with_excess(flight, now);
+        self.compare_with_excess(flight, now)
     }
 
     /// Raises the latency if more blocks in flight have caused no longer delay, and detects a queue.
     fn update_latency(&mut self, flight: &Flight, elapsed_ms: u64, now: Timestamp) {
         let (sample, conditions) = (self.sample, self.conditions);
         let has_shared_queue = conditions.shared_queue_ms > 0.0;
+        // The rows behind a shared queue end in bursts, which look like a higher rate.
         let is_growing = !has_shared_queue
+            && (self.shared_queue_end == Timestamp::default()
+                || self.shared_queue_end.add_ms(MEMORY_MS as u64) <= now)
             && flight
                 .earlier_sample
                 .shows_latency(&sample, GROWTH_LOAD_RATIO)
@@ -194,8 +205,7 @@ impl Window {
             (has_shared_queue.then_some(conditions.round_trips_ms)).or(self.min_latency_ms);
         let min_ms = (self.delay.get_min_ms()).min(self.min_latency_ms.unwrap_or(f64::INFINITY));
         self.latency_ms = self.latency_ms.min(sample.delay_ms).max(min_ms);
-        let queue_ms = QUEUE_FRACTION
-            * (self.compute_saturated_ms() + f64::from(conditions.is_steady) * conditions.disk_ms);
+        let queue_ms = QUEUE_FRACTION * self.compute_saturated_ms();
         if has_shared_queue {
             self.shared_queue_end = now.add_ms(QUEUE_MEMORY_MS as u64);
         }
@@ -214,10 +224,13 @@ impl Window {
     }
 
     /// `flight_rate` is that of the last flight alone, which during a rise of the load is ahead of the mean.
-    fn update_rate(&mut self, flight_rate: f64, elapsed_ms: u64) {
+    /// `new_bank_ms` is what the slowest bank has added to the target since, for which that flight had no room.
+    fn update_rate(&mut self, flight_rate: f64, new_bank_ms: f64, elapsed_ms: u64) {
         let rate = self.sample.block_count / self.sample.delay_ms;
         let is_excess = self.sample.delay_ms > self.compute_target_ms();
-        if !self.has_queue() || (self.conditions.is_steady && !is_excess) {
+        if !self.has_queue()
+            || ((self.conditions.is_steady || new_bank_ms > self.conditions.queue_ms) && !is_excess)
+        {
             self.rate = self
                 .rate
                 .max(rate)
@@ -242,35 +255,58 @@ impl Window {
     }
 
     /// A delay above the target shrinks the window in each round. It is latency if that does not shorten it.
-    fn compare_with_excess(&mut self, flight: &Flight, now: Timestamp) {
+    fn compare_with_excess(&mut self, flight: &Flight, now: Timestamp) -> bool {
         let (sample, max_ratio) = (self.sample, 1.0 / GROWTH_FACTOR);
         if sample.delay_ms <= self.compute_target_ms() {
             self.excess = None;
-            return;
+            return false;
         }
-        let excess = self.excess.get_or_insert(sample);
-        if flight.is_alone || sample.shows_latency(excess, max_ratio) {
+        let (since, excess) = self.excess.get_or_insert((now, None));
+        // An earlier flight has had only a part of the new delay.
+        if flight.started_at < *since && !flight.is_alone {
+            return false;
+        }
+        let excess = excess.get_or_insert(sample);
+        let is_latency = flight.is_alone || sample.shows_latency(excess, max_ratio);
+        if is_latency {
             (self.latency_ms, self.queue_end) = (sample.delay_ms, now);
+            self.rate = sample.block_count / sample.delay_ms;
             self.confirmed_until = now.add_ms(PROOF_MS as u64 / 2);
         } else if sample.block_count < max_ratio * excess.block_count
             || sample.delay_ms > excess.delay_ms
         {
             *excess = sample;
         }
+        is_latency
     }
 
     fn compute_saturated_ms(&self) -> f64 {
-        GROWTH_FACTOR * self.latency_ms + self.conditions.queue_ms + self.conditions.generation_ms
+        // Rows that wait for the leader or its link do not wait for the generation.
+        let generation_ms =
+            f64::from(self.shared_queue_end <= self.updated_at) * self.conditions.generation_ms;
+        let Conditions {
+            base_ms, queue_ms, ..
+        } = self.conditions;
+        (GROWTH_FACTOR * self.latency_ms.max(base_ms)
+            + queue_ms
+            + generation_ms
+            + f64::from(self.conditions.is_steady) * self.conditions.disk_ms)
+            .min(self.compute_max_target_ms())
+    }
+
+    fn compute_max_target_ms(&self) -> f64 {
+        let conditions = &self.conditions;
+        (MAX_TARGET_MS + 0.5 * conditions.round_trips_ms + conditions.disk_ms)
+            .max(GROWTH_FACTOR * conditions.base_ms)
     }
 
     /// Returns the time in flight that the window allows.
     pub fn compute_target_ms(&self) -> f64 {
         let conditions = &self.conditions;
-        let steady_ms = f64::from(conditions.is_steady) * STEADY_QUEUE_FACTOR * conditions.queue_ms
+        let steady_ms = f64::from(conditions.is_steady)
+            * (STEADY_QUEUE_FACTOR * conditions.queue_ms + conditions.disk_ms)
             - GROWTH_FACTOR * conditions.shared_queue_ms;
-        (self.compute_saturated_ms() + f64::from(conditions.is_steady) * conditions.disk_ms)
-            .max(steady_ms + conditions.disk_ms * f64::from(conditions.is_steady))
-            .min(MAX_TARGET_MS + 0.5 * conditions.round_trips_ms + conditions.disk_ms)
+        (self.compute_saturated_ms().max(steady_ms)).min(self.compute_max_target_ms())
             + conditions.bank_ms
     }
 

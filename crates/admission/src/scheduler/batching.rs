@@ -96,16 +96,23 @@ impl<K: Copy + Ord> Scheduler<K> {
         let timeouts_ms =
             (leading_rows.iter()).map(|row| row.demand.cutoff.get_ms_since(row.demand.received_at));
         let spare_ms = timeouts_ms.min().unwrap_or(0) as f64 - group.required_ms;
-        // A silent bank catches up sooner on a few large batches.
-        let suspended_fraction = self.rows.suspended.row_count as f64 / MAX_ROW_COUNT as f64;
+        // A silent bank catches up sooner on a few large batches, and a starved one keeps up only with those. So
+        // the rows that it has answered since the last ordinary collection count too, as far as they had to wait.
+        let measurements = &self.measurements;
+        let suspended_count =
+            (self.rows.suspended.row_count as f64).max((measurements.suspension_count as f64).min(
+                MAX_ROW_COUNT as f64 * measurements.suspension.get_recent_ms()
+                    / SILENT_BANK_MS as f64,
+            ));
+        let suspended_fraction = suspended_count / MAX_ROW_COUNT as f64;
         // Triples that wait for a batch are not replaced.
         let max_interval_ms = match stock_usage < BACKGROUND_STOCK_FRACTION {
             true => SATURATED_INTERVALS_MS.end,
             false => MAX_INTERVAL_MS,
         };
         let interval_ms = load_ms
-            .max(width * MAX_INTERVAL_MS * suspended_fraction.powi(2))
             .max(self.shard_count as f64 * self.base_interval_ms)
+            .max(MAX_INTERVAL_MS * (width * suspended_fraction.powi(2)).min(1.0))
             .max(width * load.collection_ms / CONCURRENT_BATCH_COUNT)
             .min(INTERVAL_FRACTION * spare_ms)
             .clamp(self.base_interval_ms, max_interval_ms);
@@ -209,7 +216,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             queue.take_batch(max_row_count, &is_eligible, |demand| {
                 let fits = load.can_take_rows(group_index, demand.into(), demand.class);
                 if fits {
-                    load.add_rows(group_index, demand.into());
+                    load.start_row(group_index, demand.into());
                 }
                 fits
             })

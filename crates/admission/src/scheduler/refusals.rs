@@ -22,19 +22,23 @@ pub fn select_reason(class: RowClass, live_reason: Refusal) -> Refusal {
 
 impl<K: Copy + Ord> Scheduler<K> {
     pub(super) fn refuse_row(&mut self, key: K, refusal: Refusal) {
-        let is_stale =
-            (self.rows.get_new_row(key)).is_some_and(|row| row.queued_at < self.stale_until);
+        let is_stale = (self.rows.get_new_row(key)).is_some_and(|row| self.is_stale(&row));
         if let Some((demand, _)) = self.rows.get_row(key) {
             self.rows.queue.record_refusal(&demand);
         }
         self.rows.remove_row(key);
         self.decisions.push(Decision::Refuse(key, refusal));
         if refusal == Refusal::Backlog && !is_stale {
-            if !self.is_overloaded(self.now) {
-                self.overloaded_since = self.now;
-            }
             self.overloaded_until = self.now.add_ms(MEMORY_MS as u64);
         }
+    }
+
+    /// Returns whether `row` has waited through a stall of an overloaded shard, and its bank exceeds its share.
+    fn is_stale(&self, row: &QueuedRow<K>) -> bool {
+        row.queued_at < self.stale_until
+            && row.demand.class == RowClass::New
+            && row.demand.cutoff < self.now.add_ms(FULL_SHARE_MS)
+            && !self.rows.queue.is_within_share(&row.demand)
     }
 
     /// Refuses leading rows until each has a group and time left, and returns those that can start a batch.
@@ -59,12 +63,10 @@ impl<K: Copy + Ord> Scheduler<K> {
                 {
                     self.start_leases([(batch, vec![row.key])].into());
                 } else if row.demand.class != RowClass::Saved {
-                    // A long delay can end at any time, so it refuses no row that can still wait.
                     let required_ms = (fastest_group.filter(|_| self.is_overloaded(self.now)))
                         .map_or(min_ms, |group| {
-                            group
-                                .compute_required_ms(row, self.now)
-                                .min(MAX_REQUIRED_MS)
+                            row.limit_required_ms(group.compute_required_ms(row, self.now))
+                                .max(min_ms)
                         });
                     match self.find_refusal(row, load, &is_permitted, required_ms) {
                         Ok(refusal) => self.refuse_row(row.key, refusal),
@@ -97,20 +99,13 @@ impl<K: Copy + Ord> Scheduler<K> {
         };
         let (last_start, wait_end) = (
             demand.cutoff.subtract_ms(required_ms as u64),
-            row.compute_wait_end(
-                self.is_overloaded(now)
-                    && self.overloaded_since.add_ms(MEMORY_MS as u64) <= now
-                    && demand.class == RowClass::New,
-            ),
+            row.compute_wait_end(),
         );
-        let is_stale = row.queued_at < self.stale_until
-            && demand.class == RowClass::New
-            && demand.cutoff < now.add_ms(FULL_SHARE_MS);
         if last_start <= now {
             Ok(Refusal::Cutoff)
         } else if row.batch.is_none() && !load.groups.iter().any(can_supply) {
             Ok(Refusal::NoGroup)
-        } else if is_stale || wait_end <= now {
+        } else if self.is_stale(row) || wait_end <= now {
             Ok(select_reason(demand.class, Refusal::Backlog))
         } else {
             Err(last_start.min(wait_end))
@@ -154,7 +149,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         }
         let outlook = Outlook {
             forecast,
-            required_ms: required_ms.min(MAX_REQUIRED_MS),
+            required_ms,
             backlog_ms: now.get_ms_since(backlog_start),
             is_overloaded,
         };

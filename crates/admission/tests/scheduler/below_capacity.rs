@@ -54,7 +54,6 @@ fn build_short_scenario(bottleneck: Bottleneck, capacity: f64, jobs_per_second: 
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn shared_host_refuses_nothing_at_the_peak() {
     let scenario = build_short_scenario(Bottleneck::SharedHost, CAPACITY, PEAK_RATE);
     check_faults(&scenario, &[5, 35, 75], &FAULTS);
@@ -97,7 +96,6 @@ fn cold_shard_refuses_nothing_at_the_peak_beside_slow_disks() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn fast_shard_refuses_nothing_at_half_of_its_capacity() {
     let scenario = build_short_scenario(Bottleneck::Triples, HIGH_CAPACITY, HIGH_CAPACITY / 2.0);
     check_faults(&scenario, &[5, 35, 75], &FAULTS);

@@ -187,3 +187,49 @@ fn refusals_end_within_a_second_of_the_end_of_a_stall() {
         }
     }
 }
+
+/// Returns 150 checks/s on two groups, of whose capacity that is a quarter.
+fn build_small_scenario(round_trip_ms: u64, fault: (u64, Fault)) -> Scenario {
+    Scenario {
+        group_count: 2,
+        pool_row_count: 1000,
+        capacity: 600.0,
+        loads: vec![build_load(150.0, 3000)],
+        fault: Some(fault),
+        ..build_peak_scenario(round_trip_ms)
+    }
+}
+
+#[test]
+fn lasting_rise_of_the_round_trip_refuses_nothing() {
+    let mut requirements = Requirements::default();
+    for (first_ms, later_ms) in [(20, 150), (1, 120)] {
+        let scenario = build_small_scenario(first_ms, (5000, Fault::RoundTrip(later_ms)));
+        let name = format!("round trip from {first_ms} to {later_ms} ms");
+        requirements.require_all_on_time(&name, run_scenario(&scenario).iter());
+    }
+}
+
+/// The fault begins before the burst, or during it.
+#[test]
+fn refusals_end_after_a_burst_although_the_latency_has_risen() {
+    let mut requirements = Requirements::default();
+    for fault in [
+        Fault::SlowFsync(300),
+        Fault::RoundTrip(150),
+        Fault::RoundTrip(200),
+    ] {
+        for (fault_start_ms, recovery_ms) in [(3000, 15_000), (9000, 20_000)] {
+            let mut scenario = build_small_scenario(20, (fault_start_ms, fault));
+            scenario.loads.push(Load {
+                period_ms: 8000..10_000,
+                ..build_load(1500.0, 3000)
+            });
+            let jobs = run_scenario(&scenario);
+            requirements.require_all_on_time(
+                &format!("{fault:?} from {fault_start_ms} ms, after a burst"),
+                jobs.iter().filter(|job| job.arrival_ms >= recovery_ms),
+            );
+        }
+    }
+}

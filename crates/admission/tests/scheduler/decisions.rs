@@ -298,6 +298,35 @@ fn batches_are_spaced_while_many_rows_wait_for_a_silent_bank() {
     assert!(scheduler.count_queued_rows() <= 20);
 }
 
+/// The bank answers all its calls every 300 ms, so few rows are suspended at any time.
+#[test]
+fn starved_bank_gets_few_batches() {
+    let groups = [GroupSupply {
+        rate: StageRate::default(),
+        ..build_group(0, 1000)
+    }];
+    let (scheduler, mut suspended_keys, mut batch_count) = (&mut Scheduler::default(), vec![], 0);
+    for elapsed_ms in (0..3000).step_by(5) {
+        let now = START.add_ms(elapsed_ms);
+        let demand = RowDemand {
+            received_at: now,
+            ..build_demand(0, elapsed_ms + 3000, RowClass::New)
+        };
+        scheduler.enqueue_row(elapsed_ms as usize, demand, now);
+        if elapsed_ms % 300 == 0 {
+            (suspended_keys.drain(..)).for_each(|key| scheduler.mark_ready(key, now));
+        }
+        let keys = list_collected_keys(poll_at(scheduler, &groups, elapsed_ms));
+        batch_count += usize::from(elapsed_ms >= 1000 && !keys.is_empty());
+        for key in keys {
+            scheduler.suspend_row(key, now);
+            suspended_keys.push(key);
+        }
+    }
+    assert!((10..=40).contains(&batch_count), "{batch_count}");
+    assert!(scheduler.count_queued_rows() <= 20);
+}
+
 /// The group's second lease takes ten times as long as the others, as on hosts that have been idle.
 #[test]
 fn slow_lease_refuses_no_later_row_of_an_idle_shard() {

@@ -346,6 +346,27 @@ fn small_bank_of_a_small_overloaded_shard_is_served() {
     }
 }
 
+/// A few groups have gaps between their results that look like a stall.
+#[test]
+fn short_stall_of_an_overloaded_shard_costs_a_small_bank_nothing() {
+    let mut requirements = Requirements::default();
+    for bottleneck in BOTTLENECKS {
+        let rates = [280.0, 104.0, 16.0].into_iter().enumerate();
+        let jobs = run_scenario(&Scenario {
+            group_count: 2,
+            bottleneck,
+            capacity: 100.0,
+            loads: Vec::from_iter(
+                rates.map(|(bank, rate)| build_bank_load(bank, rate, 3000, 0..15_000)),
+            ),
+            fault: Some((10_000, Fault::PausedWorkers(900))),
+            ..build_peak_scenario(10)
+        });
+        let name = format!("{bottleneck:?}, small bank after a stall");
+        requirements.require_all_on_time(&name, jobs.iter().filter(|job| job.bank == 2));
+    }
+}
+
 #[test]
 #[should_panic(expected = "only known misses")]
 fn bank_with_a_slow_link_is_limited_to_what_it_carries() {
