@@ -338,6 +338,9 @@ impl HoldKeeper {
             state.outboxes.remove(&shard);
             state.pending_entries.remove(&shard);
             state.unreadable_shards.remove(&shard);
+            // The heir must get what the sealed shard has ignored.
+            let histories = (state.outboxes.iter()).map(|(&id, outbox)| (id, outbox.0));
+            (Vec::from_iter(histories).into_iter()).for_each(|history| state.fill_outbox(history));
         });
     }
 
