@@ -33,12 +33,14 @@ A model tester saw a hold count for 44 s too long after a stop. A review found t
 |---|---|---|
 | A claim did not store its arrival, so it was extended by any gap in the 60 s before its deadline | It stores its timeout | `hold_from_after_a_gap_ends_in_time` |
 | A running agent had measured the stop, and counted only 4 s of it | It counts all, also for a shard that has not answered since its start | `stop_of_a_shard_extends_no_hold_of_an_agent_that_runs`, on processes |
+| The recorder still found holds late by a 2 s stop of every process | The file has the host's boot ID and uptime, as the query budget's has, so a restart without a reboot is measured | `stop_of_every_process_extends_a_hold_only_if_the_agents_host_reboots` |
 | Counted time was only in the files, so their loss revived holds at any later time | The agents write the parts of a gap that they have measured to the shards' register | `time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` |
 
 The limit of 4 s made every hold late after every stop, in order to prevent a revival that takes the loss of all files. A test that asserted that lateness, and one of the limit itself, are replaced.
+Without it, the merge could close a short step within a long extrapolation, and end holds early. It now closes only as much as the agent has measured beyond the shard: `a_long_extrapolation_closes_a_stop_and_no_step`.
 
 **Open.** A hold still counts again if no file has its expiry when its shard returns. An independent model review confirms that no process can then tell the gap from a step of the clocks, in which the hold must count. Another shard's
-clock is no evidence: after a step of its own, it is ahead by an unknown time. Storing the clock ahead of time would cover a crash, and end holds early. A stop of the shard and of all agents extends a hold for the same reason.
+clock is no evidence: after a step of its own, it is ahead by an unknown time. Storing the clock ahead of time would cover a crash, and end holds early. A stop of the shard with a reboot of all agents' hosts extends a hold for the same reason.
 
 **Cost.** A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.
 An agent writes its file once a second while it stores an expired claim. The register has up to 64 intervals.

@@ -8,8 +8,9 @@ use std::{
 };
 
 use bulwark_holds::{
-    BookedLoans, ClockReading, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT,
+    BookedLoans, BootTime, ClockReading, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT,
 };
+use bulwark_journal::Uptime;
 use bulwark_messages::{agent_api::AgentRequest, document::JobDocument};
 use bulwark_positions::{FundedLoan, LookupRequest};
 use bulwark_storage::replace_private_file;
@@ -136,6 +137,17 @@ impl Host for Agent {
 
     fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading> {
         self.shards.get(shard).ok()?.get_expiry_clock()
+    }
+
+    fn read_boot_time(&self) -> BootTime {
+        let Uptime {
+            boot_id,
+            elapsed_ms,
+        } = Uptime::now();
+        BootTime {
+            boot_id,
+            elapsed_ms,
+        }
     }
 
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage> {

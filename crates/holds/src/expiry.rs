@@ -10,6 +10,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::claim::Claim;
 
+/// A reading of the host's monotonic clock. Readings of one boot are comparable across processes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct BootTime {
+    /// Identifies the boot.
+    pub boot_id: u128,
+    /// The time since the boot.
+    pub elapsed_ms: u64,
+}
+
+impl BootTime {
+    /// Returns the time that the clock has measured since `earlier`, which is 0 across a reboot.
+    pub(crate) fn get_ms_since(self, earlier: Self) -> u64 {
+        u64::from(self.boot_id == earlier.boot_id)
+            * self.elapsed_ms.saturating_sub(earlier.elapsed_ms)
+    }
+}
+
 /// A shard's expiry clock, as an agent has advanced it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClockReading {
@@ -20,8 +37,13 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
+    /// Both readings must be extrapolated to the same instant, or `previous` to an earlier one.
     fn close_gaps(mut self, previous: &Self) -> Self {
-        (self.clock).merge_previous(&previous.clock, previous.extrapolated_time);
+        let age_ms = self.extrapolated_time.get_ms_since(self.clock.time);
+        (self.clock).merge_previous(
+            &previous.clock,
+            previous.extrapolated_time.subtract_ms(age_ms),
+        );
         self
     }
 
@@ -61,7 +83,7 @@ impl CountedClocks {
         reported.gaps
     }
 
-    /// Advances the clock of `shard`, which has not answered since the agent's start, by a measured `duration_ms`.
+    /// Advances the clock of `shard` by a measured `duration_ms`.
     pub fn advance_clock(&mut self, shard: ShardId, duration_ms: u64) {
         if let Some(reading) = self.0.get_mut(&shard) {
             reading.extrapolated_time = reading.extrapolated_time.add_ms(duration_ms);

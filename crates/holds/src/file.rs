@@ -15,7 +15,7 @@ use crate::{
     cipher::{KeyNonce, decrypt_value, encrypt_value},
     claim::{Claim, ClaimId},
     claim_store::ClaimStore,
-    expiry::{CountedClocks, ExpiryClocks},
+    expiry::{BootTime, CountedClocks, ExpiryClocks},
     format_v1::ClaimV1,
     membership::{CompleteFences, Join},
 };
@@ -35,6 +35,7 @@ pub(crate) struct Frame {
     pub join: Option<Join>,
     pub fences: CompleteFences,
     pub clocks: CountedClocks,
+    pub clocks_read_at: BootTime,
     /// The nonce of the previous frame, or `None` for the first.
     pub previous_nonce: Option<KeyNonce>,
 }
@@ -103,6 +104,7 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
                 removed_closure_ids: state.removed_closure_ids,
                 latest_booking: state.latest_booking,
                 clocks: state.clocks,
+                clocks_read_at: state.clocks_read_at,
                 ..Frame::default()
             };
         };

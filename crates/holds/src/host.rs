@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 
 use crate::{
-    expiry::ClockReading,
+    expiry::{BootTime, ClockReading},
     file::FileWrite,
     held_claims::{BookedLoans, FundedLoan},
 };
@@ -59,6 +59,9 @@ pub trait Host {
 
     /// Like [`Self::get_ledger_time`], with the intervals that count toward no expiry.
     fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading>;
+
+    /// Reads the host's monotonic clock.
+    fn read_boot_time(&self) -> BootTime;
 
     /// Sends `shard` a `BankRequest::SyncHolds`.
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage>;

@@ -26,7 +26,7 @@ use bulwark_types::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
 pub use self::requests::NewClaim;
@@ -34,7 +34,7 @@ use self::{changes::Attempts, shard_sync::list_stored_forms};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
     claim_store::ClaimStore,
-    expiry::{CountedClocks, ExpiryClocks},
+    expiry::{BootTime, CountedClocks, ExpiryClocks},
     file::decode_file,
     held_claims::HeldClaims,
     host::Host,
@@ -95,9 +95,8 @@ struct State {
     /// How far the agent had read each shard before its last recovery.
     former_cursors: BTreeMap<ShardId, HoldCursor>,
     clocks: CountedClocks,
-    started_at: Instant,
-    /// How much of the time since `started_at` is in `clocks`.
-    counted_ms: u64,
+    /// The instant to which `clocks` are extrapolated.
+    clocks_read_at: BootTime,
     pending_entries: BTreeMap<ShardId, PendingEntries>,
     /// For each shard that has answered, the recovery ID of that answer and the claims to write there.
     outboxes: BTreeMap<ShardId, (u64, BTreeSet<ClaimId>)>,
@@ -203,11 +202,11 @@ impl State {
     }
 
     fn read_expiry_clocks(&mut self, host: &impl Host) -> ExpiryClocks {
-        let running_ms = self.started_at.elapsed().as_millis() as u64;
-        let elapsed_ms = running_ms - std::mem::replace(&mut self.counted_ms, running_ms);
+        let now = host.read_boot_time();
+        let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.clocks_read_at, now));
         for id in Vec::from_iter(self.membership.list_shards()) {
+            self.clocks.advance_clock(id, elapsed_ms);
             let Some(reading) = host.get_expiry_clock(id) else {
-                self.clocks.advance_clock(id, elapsed_ms);
                 continue;
             };
             let intervals = self.membership.list_elapsed_intervals(id);
@@ -256,8 +255,7 @@ impl HoldKeeper {
             cursors: file.cursors,
             former_cursors: BTreeMap::new(),
             clocks: file.clocks,
-            started_at: Instant::now(),
-            counted_ms: 0,
+            clocks_read_at: file.clocks_read_at,
             pending_entries: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),

@@ -23,7 +23,7 @@ mod pending_entries;
 pub mod timing;
 
 pub use claim::{Amounts, ClaimId, Funding, Hold, HoldState};
-pub use expiry::ClockReading;
+pub use expiry::{BootTime, ClockReading};
 pub use file::{FILE_NAME, FileWrite, count_file_holds};
 pub use held_claims::{BookedLoans, EarlierBook, FundedLoan, HeldClaims};
 pub use host::{Host, JobOutcome};

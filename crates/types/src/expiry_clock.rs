@@ -73,9 +73,20 @@ impl ExpiryClock {
     /// Closes the parts of the gaps that `previous`, an earlier clock of this shard, has counted as elapsed, so that no
     /// expiry is undone. The caller's monotonic clock has advanced `previous` to `extrapolated_time`.
     pub fn merge_previous(&mut self, previous: &Self, extrapolated_time: Timestamp) {
-        // The time measured after a gap can overlap the extrapolation, and must not count twice.
-        let overlap_ms = (self.get_time_since(extrapolated_time)).get_ms_since(extrapolated_time);
-        let counted_until = (previous.time).max(extrapolated_time.subtract_ms(overlap_ms));
+        // What the shard has measured meanwhile must not count twice. The rest closes the earliest gaps, which delay the
+        // fewest holds.
+        let mut surplus_ms =
+            extrapolated_time.get_ms_since(self.get_time_since(previous.time).max(previous.time));
+        let mut counted_until = previous.time;
+        for &(start, end) in self.gaps.iter().filter(|gap| gap.1 > previous.time) {
+            let start = start.max(previous.time);
+            let length_ms = end.get_ms_since(start).min(surplus_ms);
+            counted_until = start.add_ms(length_ms);
+            surplus_ms -= length_ms;
+            if surplus_ms == 0 {
+                break;
+            }
+        }
         let uncounted = [&previous.gaps[..], &[(counted_until, self.time)]].concat();
         self.gaps = (self.gaps.iter())
             .flat_map(|gap| {
@@ -163,6 +174,20 @@ mod tests {
         add_interval(&mut clock, 90_100, 92_000);
         clock.merge_previous(&ExpiryClock::new(Timestamp(4000)), Timestamp(6000));
         assert_eq!(clock.get_time_since(Timestamp(0)), Timestamp(6000));
+    }
+
+    #[test]
+    fn a_long_extrapolation_closes_a_stop_and_no_step() {
+        for (extrapolated_ms, expected_ms) in [(60_000, 60_000), (63_000, 63_000), (70_000, 65_000)]
+        {
+            let mut clock = ExpiryClock::new(Timestamp(30_000));
+            add_interval(&mut clock, 35_000, 65_000);
+            clock.merge_previous(
+                &ExpiryClock::new(Timestamp(1000)),
+                Timestamp(extrapolated_ms),
+            );
+            assert_eq!(clock.get_time_since(Timestamp(0)), Timestamp(expected_ms));
+        }
     }
 
     #[test]

@@ -137,6 +137,7 @@ impl HoldKeeper {
                         join,
                         fences,
                         clocks: state.copy_clocks(host),
+                        clocks_read_at: state.clocks_read_at,
                         previous_nonce: last_nonce.replace(nonce).filter(|_| !is_replacement),
                     },
                     secret: host.get_secret(),

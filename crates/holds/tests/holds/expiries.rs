@@ -88,6 +88,42 @@ fn hold_ends_in_time_during_a_stop_of_its_shard_at_an_agent_that_starts_meanwhil
 }
 
 #[test]
+fn stop_of_every_process_extends_a_hold_only_if_the_agents_host_reboots() {
+    for (keeps_boot, expected_cents) in [(true, 0), (false, 700)] {
+        run_world(0, 1, 1, async |world| {
+            place_hold(world).await;
+            world.agents.borrow_mut()[0].keeps_boot = keeps_boot;
+            world.crash_agent(0);
+            let stopped_at = world.get_time();
+            sleep_ms(TTL_MS).await;
+            report_gap(world, 0, stopped_at);
+            world.restart_agent(0);
+            assert_eq!(
+                world.get_process(0).count_cents(0).await,
+                Some(expected_cents)
+            );
+        })
+    }
+}
+
+#[test]
+fn step_of_the_clocks_during_an_agents_long_stop_ends_no_hold_early() {
+    run_world(0, 1, 1, async |world| {
+        place_hold(world).await;
+        world.agents.borrow_mut()[0].keeps_boot = true;
+        world.crash_agent(0);
+        sleep_ms(2000).await;
+        world.step_clocks(5000);
+        sleep_ms(TTL_MS - 4000).await;
+        world.restart_agent(0);
+        let process = world.get_process(0);
+        assert_eq!(process.count_cents(0).await, Some(700));
+        sleep_ms(2000).await;
+        assert_expired(&process, 0).await;
+    })
+}
+
+#[test]
 fn hold_from_after_a_gap_ends_in_time() {
     run_world(0, 1, 1, async |world| {
         world.step_clocks(HOUR_MS);

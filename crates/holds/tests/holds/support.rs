@@ -10,8 +10,8 @@ use std::{
 };
 
 use bulwark_holds::{
-    BookedLoans, ClaimId, ClockReading, FileWrite, FundedLoan, HoldError, HoldKeeper, Host,
-    JobOutcome, NewClaim,
+    BookedLoans, BootTime, ClaimId, ClockReading, FileWrite, FundedLoan, HoldError, HoldKeeper,
+    Host, JobOutcome, NewClaim,
 };
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes, PositionQuery},
@@ -60,6 +60,9 @@ pub struct TestAgent {
     pub file: Vec<u8>,
     pub is_disk_full: bool,
     pub sync_delay_ms: u64,
+    /// Whether a restart keeps the host's monotonic clock.
+    pub keeps_boot: bool,
+    boot_id: u128,
     keeper: Option<Rc<HoldKeeper>>,
     tasks: Vec<AbortHandle>,
 }
@@ -326,6 +329,7 @@ impl World {
             let keeper = HoldKeeper::new(index, &self.secret.borrow(), &agent.file);
             keeper.add_shards((0..self.first_shard_count).map(ShardId));
             agent.keeper = Some(keeper.into());
+            agent.boot_id += u128::from(!agent.keeps_boot);
         }
         let process = self.get_process(index);
         self.spawn_task(
@@ -535,6 +539,13 @@ impl Host for Process {
             },
             extrapolated_time: time,
         })
+    }
+
+    fn read_boot_time(&self) -> BootTime {
+        BootTime {
+            boot_id: self.world.agents.borrow()[usize::from(self.index)].boot_id,
+            elapsed_ms: self.world.started_at.elapsed().as_millis() as u64,
+        }
     }
 
     async fn sync_shard(&self, id: ShardId, request: HoldSync) -> Option<HoldPage> {
