@@ -49,7 +49,9 @@ def spawn_cell(cell: Cell) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/test-fault-matrix", description=__doc__)
-    parser.add_argument("patterns", nargs="*", default=["*"], help="globs of ROLE.FAULT[.PEER]")
+    parser.add_argument(
+        "patterns", nargs="*", default=["*"], help="globs of ROLE.FAULT[.PEER|.FILE]"
+    )
     parser.add_argument("--seed", type=int, default=1, help="selects the workload and the targets")
     parser.add_argument("--duration", type=float, default=25, help="seconds of fault (default 25)")
     parser.add_argument("--rate", type=float, default=15, help="checks per second (default 15)")

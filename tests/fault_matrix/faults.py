@@ -8,12 +8,12 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from promises.change_scenarios import revise_topology
 from promises.cluster import Process
 from promises.run import Run
 
 from . import packet_filter
 from .packet_filter import match_connections, run_command
+from .synced_files import Trigger, refresh_shares
 
 MAX_PACKET_LENGTH = 1400
 SLOW_LINK_RATE = "256kbit"
@@ -21,6 +21,7 @@ SLOW_LINK_RATE = "256kbit"
 SLOW_QUIET_LINK_RATE = "32kbit"
 UPTIMES_SECONDS = (0.3, 0.6, 1.0, 2.0)
 DOWNTIME_SECONDS = 0.3
+PAUSES_SECONDS = (0.3, 1.0, 3.0, 7.0)
 
 
 @dataclass
@@ -28,7 +29,9 @@ class Target:
     """The faulty process and, for a fault of one link, the process at the link's other end."""
 
     process: Process
-    peer: Process | None
+    peer: Process | None = None
+    # All members, if the fault is that of the whole group of `process`.
+    group: list[Process] | None = None
 
 
 def get_port(process: Process) -> int:
@@ -39,8 +42,11 @@ def list_ports(*processes: Process | None) -> list[int]:
     return [get_port(process) for process in processes if process]
 
 
-async def prepare_processes(run: Run) -> None:
-    """Restarts every process with disk_stall.c, and marks connections with their dialer's port."""
+async def prepare_processes(run: Run, synced_pattern: str) -> None:
+    """Restarts every process with disk_stall.c, and marks connections with their dialer's port.
+
+    `synced_pattern` is the glob, within a data directory, of the files whose syncs can hang.
+    """
     library = run.options.directory / "disk_stall.so"
     source = Path(__file__).with_name("disk_stall.c")
     subprocess.run(["cc", "-O2", "-fPIC", "-shared", source, "-o", library], check=True)
@@ -48,7 +54,9 @@ async def prepare_processes(run: Run) -> None:
     for process in processes:
         process.group_id = get_port(process)
         process.environment["LD_PRELOAD"] = str(library)
-        for variable in "STALLED_READS_FILE", "STALLED_WRITES_FILE":
+        process.environment["STALLED_SYNCS_PATTERN"] = f"*/data/{synced_pattern}"
+        for kind in "READS", "WRITES", "SYNCS", "LOG":
+            variable = f"STALLED_{kind}_FILE"
             process.environment[variable] = str(process.config_file.with_name(variable))
     packet_filter.create_chains({port: port for port in list_ports(*processes)})
     await run.faults.inject_fault("terminate", processes, [], run.random, 0)
@@ -112,12 +120,25 @@ async def crash_repeatedly(run: Run, target: Target, duration: float) -> str | N
     return f"{kill_count} kills" if kill_count > 1 else None
 
 
-async def stall_disk(variable: str, run: Run, target: Target, duration: float) -> str | None:
-    control_file = Path(target.process.environment[variable])
+async def pause_repeatedly(run: Run, target: Target, duration: float) -> str | None:
+    end_time, pause_count = run.recorder.get_time() + duration, 0
+    while (remaining_seconds := end_time - run.recorder.get_time()) > 0:
+        pause_seconds = min(run.random.choice(PAUSES_SECONDS), remaining_seconds)
+        processes = target.group or [target.process]
+        await run.faults.inject_fault("pause", processes, [], run.random, pause_seconds)
+        pause_count += 1
+        await asyncio.sleep(run.random.choice(UPTIMES_SECONDS))
+    return f"{pause_count} pauses"
+
+
+async def stall_calls(
+    kind: str, trigger: Trigger, run: Run, target: Target, duration: float
+) -> str | None:
+    """Blocks the calls of `kind` in disk_stall.c, which `trigger` provokes."""
+    control_file = Path(target.process.environment[f"STALLED_{kind}_FILE"])
     control_file.touch()
     async with asyncio.TaskGroup() as tasks:
-        # A process reads a new revision, and a worker uses its disk for little but its key share.
-        tasks.create_task(revise_topology(run, "refresh-shares", "0"))
+        tasks.create_task(trigger(run, target.process))
         await asyncio.sleep(duration)
         names = sorted({Path(line).name for line in control_file.read_text().splitlines()})
         control_file.unlink()
@@ -132,6 +153,9 @@ FAULTS: dict[str, Callable[[Run, Target, float], Awaitable[str | None]]] = {
     "slow-link": throttle_link,
     "large-packets": drop_large_packets,
     "crash-loop": crash_repeatedly,
-    "stalled-reads": partial(stall_disk, "STALLED_READS_FILE"),
-    "stalled-writes": partial(stall_disk, "STALLED_WRITES_FILE"),
+    # A process reads and logs a new revision, and a worker writes little but its key share.
+    "stalled-reads": partial(stall_calls, "READS", refresh_shares),
+    "stalled-writes": partial(stall_calls, "WRITES", refresh_shares),
+    "stalled-log": partial(stall_calls, "LOG", refresh_shares),
+    "two-policies": pause_repeatedly,
 }

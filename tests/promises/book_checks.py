@@ -83,7 +83,9 @@ def _list_allowed_results(record: Record, submission: Exchange, result: Json) ->
     results: list[Json | str] = []
     for books in itertools.product(*choices):
         verdict = compute_verdict(
-            record.policy, dict(zip(banks, books, strict=True)), request | {"contributors": banks}
+            record.get_policy(request),
+            dict(zip(banks, books, strict=True)),
+            request | {"contributors": banks},
         )
         if verdict and missing:
             verdict |= {"approved": False, "complete": False}

@@ -233,7 +233,7 @@ def _build_expected_payload(record: Record, job: Job, document: Json, payload: J
         "submitter": job.bank,
         "contributors": [bank for bank in list_asked_banks(record, request) if bank not in missing],
         "consortium_wide": "contributors" not in request,
-        "policy_digest": record.policy["digest"],
+        "policy_digest": record.get_policy(request)["digest"],
         "masked_verdict": None,
         **compute_commitments(document["request_key"], request, payload["candidates"]),
     }

@@ -205,7 +205,11 @@ class Clients:
         self, random: Random, timeout_ms: int = DEFAULT_TIMEOUT_MS
     ) -> tuple[str, str, Json]:
         """Returns a bank, a new key and a body, which omits a default `timeout_ms`."""
-        body = self._workload.draw_request(random, self.recorder.record.policy)
+        record = self.recorder.record
+        # Each policy, including the default one, is equally likely.
+        name = random.choice([None, *record.named_policies]) if record.named_policies else None
+        selection = {"policy": name} if name else {}
+        body = self._workload.draw_request(random, record.get_policy(selection)) | selection
         if timeout_ms != DEFAULT_TIMEOUT_MS:
             body["timeout_ms"] = timeout_ms
         key = self._draw_key()

@@ -66,7 +66,10 @@ def derive_mask(verdict_key: str, group: int, attempt: int) -> tuple[int, str]:
 def compute_commitments(request_key: str, request: Json, candidates: list[int]) -> Json:
     """Returns the `borrower_commitment` and `application_commitment` of `request`."""
     key = bytes.fromhex(request_key)
-    salt = hmac.digest(key, b"bulwark v2 borrower salt", "sha256")
+    label = "bulwark v2 borrower salt"
+    if hold := request.get("hold"):
+        label = f"bulwark v3 borrower salt{hold['id']}"
+    salt = hmac.digest(key, label.encode(), "sha256")
     names = ("monthly_income", "requested_amount", "monthly_payment", "variable_rate_amount")
     digests = b""
     for group in candidates:

@@ -143,6 +143,11 @@ class Record:
     scanned_bytes: dict[str, int] = field(default_factory=dict)
     secret_rotations: list[SecretRotation] = field(default_factory=list)
     added_groups: list[int] = field(default_factory=list)
+    # The policies beside the default one, by name.
+    named_policies: dict[str, Json] = field(default_factory=dict)
+
+    def get_policy(self, request: Json) -> Json:
+        return self.named_policies[request["policy"]] if "policy" in request else self.policy
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"format_version": FORMAT_VERSION, **asdict(self)}))

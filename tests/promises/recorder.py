@@ -54,11 +54,14 @@ class Recorder:
         """Takes the banks of cluster.json, and records their secrets and the default policy."""
         self.banks = banks
         self.record.webhook_secrets = {name: bank["webhook_secret"] for name, bank in banks.items()}
-        name = next(iter(banks))
-        url = f"{banks[name]['url']}/v1/policies/default"
-        async with self._session.get(url, headers=self._build_headers(name)) as response:
+        self.record.policy = await self.fetch_policy("default")
+
+    async def fetch_policy(self, name: str) -> Json:
+        bank = next(iter(self.banks))
+        url = f"{self.banks[bank]['url']}/v1/policies/{name}"
+        async with self._session.get(url, headers=self._build_headers(bank)) as response:
             response.raise_for_status()
-            self.record.policy = await response.json()
+            return dict(await response.json())
 
     async def send_request(
         self,

@@ -1,12 +1,13 @@
 """The phases of one run."""
 
 import asyncio
+import json
 import os
 import signal
 import socket
 import subprocess
 from collections.abc import Awaitable, Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -18,7 +19,7 @@ from .clients import Clients
 from .cluster import Cluster, Process, count_restarts, start_cluster, stop_processes, wait_until
 from .faults import FaultInjector
 from .leaks import build_patterns, find_shared_seeds
-from .record import DEFAULT_TIMEOUT_MS, UNLIMITED_QUERY_BUDGET, Record
+from .record import DEFAULT_TIMEOUT_MS, UNLIMITED_QUERY_BUDGET, Json, Record
 from .recorder import Recorder
 from .workload import BORROWER_PREFIX, REFERENCE_PREFIX, Workload
 
@@ -43,6 +44,8 @@ class Options:
     # The timeout of the checks whose timeliness is judged.
     timeout_ms: int = DEFAULT_TIMEOUT_MS
     max_audit_round_count: int = 8
+    # The files of further policies, by name.
+    policies: dict[str, Json] = field(default_factory=dict)
 
 
 async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[None]]) -> Record:
@@ -71,8 +74,13 @@ async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[Non
             f"--callback-url=http://127.0.0.1:{listener.getsockname()[1]}/{{bank}}",
             f"--query-budget={options.query_budget}",
         ]
+        for name, policy in options.policies.items():
+            (options.directory / f"{name}.json").write_text(json.dumps(policy))
+            arguments.append(f"--approve-policy={options.directory / name}.json")
         async with start_cluster(options.binary, options.directory, arguments, session) as cluster:
             await recorder.register_banks(cluster.banks)
+            for name in options.policies:
+                record.named_policies[name] = await recorder.fetch_policy(name)
             await Run(options, random, workload, cluster, recorder).run_scenario(scenario)
         await server.cleanup()
     return record
