@@ -833,12 +833,12 @@ pub struct Offer {
     /// At most [`MAX_OFFER_RANGE_COUNT`] ranges, the preferred one first. A lease takes the lowest
     /// blocks above the epoch's leased end from the first range that has enough.
     pub ranges: Vec<BlockRange>,
-    /// The most live leases that the group accepts.
+    /// The most live leases that the group accepts. It is 0 while no three signers hear each other.
     pub max_lease_count: u32,
     /// At most [`MAX_MEMBER_MASK_COUNT`] sets of three members, which the leader uses in turn for
     /// first plans. Without any, it takes the first three live members.
     pub member_masks: Vec<u8>,
-    /// The stock up to which the coordinator refills, or 0 if it offers nothing.
+    /// The stock up to which the coordinator refills, or 0 if that is unknown.
     pub max_pool_block_count: u64,
 }
 

@@ -275,6 +275,8 @@ fn group_without_three_connected_members_lets_its_rows_lapse_and_is_unavailable(
     let log = &world.ledger.log;
     assert_eq!(log.state.list_collectable_jobs().count(), 1);
     assert!(!(log.state.list_group_statuses(log.now)).any(|status| status.is_available));
+    // New rows wait for a group that has stock.
+    assert!((log.state.list_group_statuses(log.now)).all(|status| status.stock_block_count > 0));
 
     world.filter = Box::new(|_, _, _| true);
     world.check_verdicts();

@@ -10,14 +10,16 @@ use crate::state::GroupCapacity;
 const MAX_OVERDUE_MS: u64 = 1000;
 
 impl Ledger {
-    /// Returns the available groups, and those that may only be changing their coordinator.
+    /// Returns the available groups, and those that may only be changing their coordinator. While none is
+    /// available, also those that report and accept no lease.
     pub(super) fn list_group_supplies(&self, now: Timestamp) -> Vec<GroupSupply> {
         let capacities = self.list_group_capacities(now);
         let core = self.shared.core.lock();
         let max_silence_ms = core.state.get_parameters().offer_lifetime_ms + MAX_OVERDUE_MS;
+        let has_available_group = capacities.iter().any(|capacity| capacity.is_available);
         let is_usable = |capacity: &&GroupCapacity| {
-            capacity.is_available
-                || (capacity.max_job_count > 0 && capacity.silence_ms <= max_silence_ms)
+            let is_awaited = capacity.max_job_count > 0 || !has_available_group;
+            capacity.is_available || (is_awaited && capacity.silence_ms <= max_silence_ms)
         };
         let build_supply = |capacity: &GroupCapacity| GroupSupply {
             group: capacity.group,

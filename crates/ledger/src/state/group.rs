@@ -217,9 +217,11 @@ impl Group {
         (self.list_unleased()).fold(0, |sum, range| sum.saturating_add(range.end - range.start))
     }
 
-    /// Returns whether the group has stock, or makes some.
-    pub fn has_supply(&self) -> bool {
-        self.health.production_blocks_per_second > 0 || self.count_stock() > 0
+    /// Returns whether the group can evaluate by its last report, and has stock or makes some.
+    pub fn accepts_leases(&self) -> bool {
+        self.has_quorum()
+            && self.offer.max_lease_count > 0
+            && (self.health.production_blocks_per_second > 0 || self.count_stock() > 0)
     }
 
     /// Returns whether no lease can have overlapped `blocks`.

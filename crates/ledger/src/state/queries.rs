@@ -259,8 +259,7 @@ impl LedgerState {
             GroupStatus {
                 group: id,
                 public_key: key.public_key,
-                is_available: group.has_quorum()
-                    && group.has_supply()
+                is_available: group.accepts_leases()
                     && self.measure_silence_ms(group, now) < self.parameters.offer_lifetime_ms,
                 coordinator: group.coordinator,
                 stock_block_count,
@@ -288,9 +287,7 @@ impl LedgerState {
     pub(super) fn is_group_available(&self, group: &Group, now: Timestamp) -> bool {
         let silence_ms = self.measure_silence_ms(group, now);
         group.report_sequence.is_some()
-            && group.has_quorum()
-            && group.has_supply()
-            && group.offer.max_lease_count > 0
+            && group.accepts_leases()
             && silence_ms < self.parameters.offer_lifetime_ms
     }
 }

@@ -268,6 +268,27 @@ async fn concurrent_jobs_beyond_the_backlog_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_check_waits_while_the_only_group_has_stock_and_accepts_no_lease() {
+    let client = Client::create().await;
+    let job = client.build_job(0, 60_000).await;
+    client.send_report_without_slots().await;
+    let send_reports = async {
+        for _ in 0..20 {
+            client.send_report_without_slots().await;
+            assert!(!client.get_directory().await.groups[0].is_available);
+            assert!(client.list_leases().await.is_empty());
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        client.renew_leases_forever().await
+    };
+    let response = tokio::select! {
+        response = client.submit_as_bank(BANK, job) => response,
+        never = send_reports => match never {},
+    };
+    expect_variant!(response, BankResponse::Job);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_is_registered_only_once_three_members_have_sent_it() {
     let client = Client::create().await;
     let (forged, generated, group) = (Signer::new(2), Signer::new(3), GroupId(1));

@@ -239,18 +239,17 @@ impl Coordinator {
             self.leases.count_unsigned_blocks() + self.stock.count_uncommitted_blocks();
         (self.committee).start_batches(context, &assessment, unsigned_count);
 
-        let offer = match liveness.has_connected_quorum(signers) {
-            true => Offer {
-                member_masks: self.suggest_members(context, liveness, &assessment.ranges),
-                ranges: assessment.ranges,
-                max_lease_count: context.config.max_lease_count,
-                // A batch starts while one block is missing.
-                max_pool_block_count: pool_size + u64::from(context.config.batch_block_count),
-            },
-            false => Offer::default(),
+        let can_evaluate = liveness.has_connected_quorum(signers);
+        let offer = Offer {
+            member_masks: self.suggest_members(context, liveness, &assessment.ranges),
+            ranges: assessment.ranges,
+            max_lease_count: context.config.max_lease_count * u32::from(can_evaluate),
+            // A batch starts while one block is missing.
+            max_pool_block_count: pool_size + u64::from(context.config.batch_block_count),
         };
         let last_token = self.leases.get_last_token();
-        let is_stocked = !offer.ranges.is_empty()
+        let is_stocked = can_evaluate
+            && !offer.ranges.is_empty()
             && (assessment.missing_block_count == 0 || last_token > FencingToken::default());
         if is_stocked && self.stocked_report.is_none() {
             (self.stocked_report, self.next_renewal_time) =
@@ -301,6 +300,7 @@ impl Coordinator {
             .map(|range| range.epoch)
             .eq(new_ranges.iter().map(|range| range.epoch))
             || offer.member_masks != self.reported_offer.member_masks
+            || offer.max_lease_count != self.reported_offer.max_lease_count
             || (old_count < context.config.pool_block_count / 2
                 && count_unleased(new_ranges) > old_count)
     }

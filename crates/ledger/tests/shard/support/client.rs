@@ -219,6 +219,13 @@ impl Client {
         self.call_as_worker(GroupRequest::Report(report)).await;
     }
 
+    /// Reports stock, as a group does that accepts no lease.
+    pub async fn send_report_without_slots(&self) {
+        let sequence = self.report_count.fetch_add(1, Ordering::Relaxed);
+        let report = build_report(self.get_term(), sequence, 1 << 40, 0);
+        self.call_as_worker(GroupRequest::Report(report)).await;
+    }
+
     /// Renews every live lease at the interval of a coordinator.
     pub async fn renew_leases_forever(&self) -> Infallible {
         loop {
