@@ -39,3 +39,9 @@ On real processes, 1 of 234 and 3 of 260 checks got 429, and none got 424.
 tolerance and 4 s. That agent exceeds 4 s in about half of the runs, before and after the fix, and is then missing.
 
 **What remains.** An agent that is paused within seconds of a delay above 0.7 s is bypassed after up to 4 s.
+
+## After the rewrite (KD16)
+
+[One rule for a slow bank](../slow-banks.md) has replaced that tolerance. In the sequencer's model, a saturated agent whose votes and heartbeats take 0.7, 1 or 1.5 s is paused, and no check from then on fails.
+Only checks that were already in its queue can get 429: 8 at 20 checks/s and 0.7 s. Their time ran out through the queue and the pause together, and a queue never makes a bank missing.
+The test is `saturated_agent_that_is_paused_after_slow_heartbeats_fails_no_later_check`. This was not run on processes.

@@ -10,7 +10,7 @@ use bulwark_types::{book::BookRecord, hold_table::AgentEpochs, ids::BankId, time
 use crate::{
     backlog::Backlog,
     timing::{
-        DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, MAX_OPEN_CALL_COUNT,
+        DOWN_MS, HEDGE_LATENCY_FACTOR, LATE_RESPONSE_MS, LATENCY_LIFETIME_MS, MAX_OPEN_CALL_COUNT,
         MAX_UNANSWERED_CALL_COUNT, MIN_HEDGE_DELAY_MS, RETRY_DELAY_MS, SILENCE_MS,
         USUAL_LATENCY_FACTOR,
     },
@@ -94,6 +94,10 @@ pub(crate) struct Agent {
     pub backlog: Backlog,
     /// When the call of the last such direct vote was sent.
     answered_call_time: Timestamp,
+    /// The latency of that vote.
+    direct_latency_ms: u64,
+    /// The arrival and the latency of the last such vote through a follower, if direct ones were much slower then.
+    fast_relayed_vote: Option<(Timestamp, u64)>,
     /// The highest delay that the heartbeats have shown since the call of the last vote, and when.
     peak_delay: (u64, Timestamp),
     /// The first and the last call without `may_wait` after the last response, by any path.
@@ -164,6 +168,11 @@ impl Agent {
         u64::from(self.is_late()) * (u64::from(self.status.delay_ms) + 2 * HEARTBEAT_INTERVAL_MS)
     }
 
+    /// Returns whether the votes through a follower show that the agent's delay is on the direct link alone.
+    fn is_relay_faster(&self, now: Timestamp) -> bool {
+        (self.fast_relayed_vote).is_some_and(|(time, _)| now < time.add_ms(LATENCY_LIFETIME_MS))
+    }
+
     /// Returns whether a call from `asked_at` waits in a queue, which less load would shorten.
     pub fn has_queue(&self, asked_at: Timestamp, now: Timestamp) -> bool {
         let (length_ms, silence_ms) = (self.backlog.length_ms, self.measure_silence_ms(now));
@@ -175,6 +184,7 @@ impl Agent {
         length_ms > self.measure_own_delay_ms(now) + SILENCE_MS
             && silence_ms < length_ms + DOWN_MS
             && !self.has_skipped_call(asked_at, now)
+            && !self.is_relay_faster(now)
     }
 
     /// Returns whether the agent has answered a much later call than the one from `asked_at`, which no queue does.
@@ -217,8 +227,17 @@ impl Agent {
         if self.is_unreachable(now) {
             return Some(now);
         }
-        if is_delay_shared || self.has_queue(asked_at, now) {
+        if is_delay_shared {
             return None;
+        }
+        if self.has_queue(asked_at, now) {
+            // One call at a time tests whether the queue is on the direct link.
+            let link = self.get_link(Path::Relayed);
+            return (!self.status.is_saturated && link.open_call_count == 0)
+                .then(|| link.called_at.add_ms(SILENCE_MS));
+        }
+        if self.is_relay_faster(now) {
+            return Some(now);
         }
         let silence_time = self.get_silence_time(match self.is_late() {
             true => Timestamp::default(),
@@ -285,9 +304,14 @@ impl Agent {
 
     /// Records a vote on positions, for a call without `may_wait`.
     pub fn record_latency(&mut self, route: Route, sent_at: Timestamp, now: Timestamp) {
-        if route == Route::Direct {
-            self.answered_call_time = sent_at;
+        let latency_ms = now.get_ms_since(sent_at);
+        match route {
+            Route::Direct => {
+                (self.answered_call_time, self.direct_latency_ms) = (sent_at, latency_ms)
+            }
+            Route::Relayed(_) => self.fast_relayed_vote = Some((now, latency_ms)),
         }
+        (self.fast_relayed_vote).take_if(|vote| vote.1 + SILENCE_MS >= self.direct_latency_ms);
         if self.peak_delay.1 < sent_at {
             self.peak_delay = (self.status.delay_ms.into(), now);
         }

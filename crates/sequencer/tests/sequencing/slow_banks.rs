@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
-use bulwark_sequencer::{AgentStatus, RowError};
+use bulwark_sequencer::{AgentStatus, Route, RowError};
 
 use crate::world::*;
 
@@ -149,6 +149,31 @@ fn agent_that_falls_behind_while_it_votes_is_never_missing_whatever_its_heartbea
     }
 }
 
+/// From the second second on, the link from the leader takes `call_ms` for each call. The followers' links are free.
+#[test]
+fn queue_on_the_leaders_link_to_one_agent_is_bypassed_through_a_follower() {
+    for (interval_ms, call_ms) in [(60, 120), (60, 240), (5, 60)] {
+        let (mut world, idle_at_ms) = (World::new(1, 20), Rc::new(Cell::new(0)));
+        let status_idle_at_ms = idle_at_ms.clone();
+        world.script = Box::new(move |exchange| {
+            if exchange.asks_positions(LENDER)
+                && exchange.route == Route::Direct
+                && exchange.time_ms >= 1000
+            {
+                idle_at_ms.set(idle_at_ms.get().max(exchange.time_ms) + call_ms);
+                exchange.latency_ms = Some(idle_at_ms.get() - exchange.time_ms);
+            }
+        });
+        world.get_status = Box::new(move |agent, time_ms| match agent.bank {
+            LENDER => build_status(status_idle_at_ms.get().saturating_sub(time_ms)),
+            _ => AgentStatus::default(),
+        });
+        let counts = run_load(world, interval_ms, 15_000);
+        let expected = [("complete", 15_000 / interval_ms)];
+        assert_eq!(counts, expected.into(), "call_ms is {call_ms}");
+    }
+}
+
 /// A pause of the leader counts as an overload.
 #[test]
 fn short_silence_is_no_outage_while_the_shard_is_overloaded() {
@@ -175,6 +200,36 @@ fn saturated_agent_that_is_paused_fails_no_check() {
         Vec::from_iter(counts.into_keys()),
         ["complete", "incomplete"]
     );
+}
+
+/// Its votes and heartbeats take `delay_ms` until the pause. The checks in that queue can get 429.
+#[test]
+fn saturated_agent_that_is_paused_after_slow_heartbeats_fails_no_later_check() {
+    for delay_ms in [700, 1000, 1500] {
+        let mut world = build_slow_world(
+            move |time_ms| match time_ms + delay_ms < 5000 {
+                true => delay_ms,
+                false => 100_000,
+            },
+            move |time_ms| AgentStatus {
+                is_saturated: true,
+                ..build_status(time_ms.saturating_sub(5000).max(delay_ms))
+            },
+        );
+        let submissions = Vec::from_iter((0..10_000).step_by(50).map(|time_ms| {
+            world.run_until(time_ms);
+            (time_ms, world.submit_check())
+        }));
+        world.run_until_answered();
+        for (time_ms, key) in submissions {
+            let result = &world.answers[&key].result;
+            let is_queued = (5000 - 2 * delay_ms..5000).contains(&time_ms);
+            assert!(
+                result.is_ok() || (is_queued && matches!(result, Err(RowError::Overloaded(_)))),
+                "delay_ms is {delay_ms}, and time_ms is {time_ms}: {result:?}"
+            );
+        }
+    }
 }
 
 #[test]
