@@ -1,9 +1,12 @@
 //! Selects the configured source. A source that fails is an error, never zero debt.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_types::book::{BookVersion, BookVersions};
+use bulwark_types::{
+    book::{BookVersion, BookVersions},
+    outage::MIN_DOWN_DELAY,
+};
 use tokio::sync::watch;
 
 use crate::{
@@ -70,7 +73,7 @@ impl PositionSource {
                 )?))
             }
         });
-        source.report_health(&context.readiness).await;
+        report_health(source.check_health(), false, &context.readiness).await;
         Ok(source)
     }
 
@@ -123,16 +126,57 @@ impl PositionSource {
         Ok(())
     }
 
-    async fn report_health(&self, readiness: &Readiness) {
-        let result = self.check_health().await;
-        readiness.set_fault("positions", result.err().map(|error| error.to_string()));
-    }
-
     /// Keeps `/readyz` failing, with the cause, for as long as lookups fail.
     pub async fn report_health_forever(self: Arc<Self>, readiness: Readiness) {
+        let mut is_healthy = false;
         loop {
             tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
-            self.report_health(&readiness).await;
+            is_healthy = report_health(self.check_health(), is_healthy, &readiness).await;
         }
+    }
+}
+
+/// Returns whether `check` succeeds. A source that `was_healthy` also has a fault while `check` takes
+/// longer than a bank is awaited. Any other keeps its cause meanwhile.
+async fn report_health(
+    check: impl Future<Output = Result<(), PositionError>>,
+    was_healthy: bool,
+    readiness: &Readiness,
+) -> bool {
+    let mut check = pin!(check);
+    let result = match tokio::time::timeout(MIN_DOWN_DELAY, &mut check).await {
+        Ok(result) => result,
+        Err(_) => {
+            if was_healthy {
+                let cause = format!(
+                    "the source has not answered for {MIN_DOWN_DELAY:?}: it is loading a book, or a disk or server hangs"
+                );
+                readiness.set_fault("positions", Some(cause));
+            }
+            check.await
+        }
+    };
+    readiness.set_fault("positions", result.as_ref().err().map(ToString::to_string));
+    result.is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn source_has_a_fault_while_it_answers_later_than_a_bank_is_awaited() {
+        let readiness = Readiness::default();
+        let check = async {
+            for expected in [false, true] {
+                sleep(MIN_DOWN_DELAY * 3 / 4).await;
+                assert_eq!(readiness.has_fault(), expected);
+            }
+            Ok(())
+        };
+        assert!(report_health(check, true, &readiness).await);
+        assert!(!readiness.has_fault());
     }
 }
