@@ -33,7 +33,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A repeat of a finished key made its claim count again](repeat-revives-declined-claim.md)
 - [A restart during a shard's outage forgot a fence](restart-forgets-hold-fence.md)
 - [A restart forgot the last second's declines](restart-forgets-hold-outcome.md)
-- [STALL10: a restart of one of a policy's three holders expires checks (open)](restart-of-third-policy-holder.md)
+- [STALL10: a restart of one of a policy's three holders expired checks](restart-of-third-policy-holder.md)
 - [An agent that returned after nine days revived a deleted hold](returning-agent-revives-closed-hold.md)
 - [The removal of a shard failed the lookups in flight](shard-removal-fails-lookups.md)
 - [A refused claim returned after a recovery](refused-claim-returns-after-recovery.md)
@@ -483,6 +483,9 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [While no group ran, retention and the deletion of inputs stopped](retention-stops-without-workers.md)
 - [The documented rolling restart emptied the stock](rolling-restart-empties-stock.md)
 - [With slow commits, a dead group's leases never expired (HANG11)](slow-commits-keep-leases.md)
+- [A slow link between the leader and one agent refused every bank's checks](slow-link-to-one-agent-refuses-all.md)
+- [One agent's hung write of `jwks.json` refused every bank's checks](hung-key-set-stops-shard.md)
+- [An agent stayed ready for 10 s while its book's loader hung](hung-book-load-leaves-agent-ready.md)
 - [One congested link collapsed the production of a group](slow-link-collapses-generation.md)
 - [STALL8: a slow spare kept a recovered member unseated](slow-spare-keeps-member-unseated.md)
 - [HANG24: with every worker's link at 100 Mbit/s, admitted jobs expire](slow-worker-links-expire-jobs.md)

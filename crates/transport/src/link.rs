@@ -58,6 +58,7 @@ struct State {
 }
 
 pub(crate) struct Link {
+    channel: Channel,
     max_length: usize,
     /// That of the link's session, or 0 between sessions.
     wire_version: AtomicU8,
@@ -75,6 +76,7 @@ impl Link {
     /// Creates a link for payloads of at most `max_length` bytes.
     pub(crate) fn new(channel: Channel, max_length: usize) -> Arc<Self> {
         Arc::new(Self {
+            channel,
             max_length,
             wire_version: 0.into(),
             state: Mutex::default(),
@@ -233,8 +235,9 @@ impl Link {
         self.is_failing.subscribe()
     }
 
+    /// Rounds have no other path, and no heartbeat shows the state of their connection.
     pub(crate) fn is_watched(&self) -> bool {
-        self.is_failing.receiver_count() > 0
+        self.channel == Channel::WorkerRounds || self.is_failing.receiver_count() > 0
     }
 
     /// Returns the time since a session last took frames.

@@ -37,7 +37,7 @@ struct IdleClient {
     network: Network,
     replicas: Vec<Replica>,
     stalled_sockets: Arc<Mutex<BTreeSet<RawFd>>>,
-    _cluster: TestNetwork,
+    cluster: TestNetwork,
 }
 
 async fn start_idle_client() -> IdleClient {
@@ -87,7 +87,7 @@ async fn start_idle_client() -> IdleClient {
         network,
         replicas,
         stalled_sockets,
-        _cluster: cluster,
+        cluster,
     }
 }
 
@@ -118,6 +118,24 @@ async fn single_stall_of_an_idle_link_is_reported_and_loses_no_call() {
     }
     replica.responder.respond(Bytes::new());
     replica.call.await.unwrap();
+}
+
+#[tokio::test]
+async fn dropped_idle_connection_for_rounds_is_found_before_a_lease_needs_it() {
+    let client = start_idle_client().await;
+    let member = "worker:0:1".parse().unwrap();
+    let _process = client.cluster.start_node(member);
+    let link = (client.network.get_link(member, Channel::WorkerRounds)).unwrap();
+    let wait_until = async |condition: &dyn Fn() -> bool| {
+        while !condition() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    (timeout(TIMEOUT, wait_until(&|| link.has_session())).await).unwrap();
+    sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
+    let is_other = |socket: &RawFd| client.replicas.iter().all(|entry| entry.socket != *socket);
+    (client.stalled_sockets.lock()).extend((0..4096).filter(is_other));
+    (timeout(TIMEOUT, wait_until(&|| link.is_failing())).await).unwrap();
 }
 
 #[tokio::test]

@@ -282,7 +282,7 @@ impl Network {
             .start_call([Bytes::new(), payload])
     }
 
-    fn get_link(&self, to: NodeId, channel: Channel) -> Result<Arc<Link>, SendError> {
+    pub(crate) fn get_link(&self, to: NodeId, channel: Channel) -> Result<Arc<Link>, SendError> {
         let shared = &self.0;
         if let Some((link, _)) = shared.links.read().get(&(to, channel)) {
             return Ok(link.clone());

@@ -53,7 +53,7 @@ struct ModelNode {
 }
 
 fn build_cluster() -> TestNetwork {
-    TestNetwork::new(TestCluster::new(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).topology)
+    TestNetwork::new(TestCluster::new(5, 2, &mut ChaCha8Rng::seed_from_u64(1)).topology)
 }
 
 fn parse_node(name: &str) -> NodeId {
@@ -80,8 +80,9 @@ fn start_model_node(cluster: &TestNetwork, node: NodeId, dialer: Dialer) -> Mode
     }
 }
 
+/// They are of two groups, so no connection for rounds counts among their `sockets`.
 fn start_model_workers(cluster: &TestNetwork) -> [ModelNode; 2] {
-    ["worker:0:0", "worker:0:1"]
+    ["worker:0:0", "worker:1:1"]
         .map(|name| start_model_node(cluster, parse_node(name), Dialer::default()))
 }
 

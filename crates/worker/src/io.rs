@@ -120,6 +120,8 @@ pub struct WorkerStatus {
     pub live_members: MemberSet,
     /// The members that the coordinator has found slow.
     pub slow_members: MemberSet,
+    /// Whether it is one of them.
+    pub is_slow: bool,
     /// The round trip within which it reaches two other members.
     pub round_trip: Duration,
     /// The recent fraction of the time for which it was not idle.
@@ -153,6 +155,10 @@ impl WorkerStatus {
             )
         } else if self.is_seed_table_missing {
             Some("seed table: waiting for the other members to send it")
+        } else if !self.live_members.is_quorum() {
+            Some("members: this member exchanges heartbeats with fewer than two others")
+        } else if self.stock_block_count == 0 && self.is_slow {
+            Some("stock: this member has no seat, since it is much slower than three others")
         } else if self.stock_block_count == 0 {
             Some("stock: this member holds no blocks")
         } else if !self.was_stocked {

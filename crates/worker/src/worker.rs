@@ -295,6 +295,7 @@ impl Worker {
             is_coordinator: self.coordinator.is_some(),
             live_members: self.liveness.get_live_members(),
             slow_members: self.liveness.get_slow_members(),
+            is_slow: (self.liveness.get_slow_members()).contains(self.context.id.member),
             round_trip: self.liveness.get_quorum_round_trip(),
             utilization: self.utilization.get_mean(),
             was_stocked: self.was_stocked,
@@ -483,6 +484,7 @@ impl Worker {
             .clock
             .reset_wake_time(now + self.context.config.heartbeat_interval);
         self.seats.spare_batches.drop_expired(now);
+        self.seats.stop_guest_generators(&self.context);
         // A spare has no key, no peers and no jobs. It only answers requests and generation.
         if self.context.id.is_spare() {
             return;

@@ -7,7 +7,8 @@ use std::{sync::Arc, time::Duration};
 use bulwark_ledger::{command::Command, state::Parameters};
 use bulwark_messages::ledger_api::GroupRequest;
 use bulwark_mpc::circuit::OpeningKind;
-use bulwark_types::ids::BankId;
+use bulwark_types::{ids::BankId, topology::Topology};
+use bulwark_worker::Worker;
 use bulwark_worker::{
     Message,
     message::{BatchMessage, LeaseId},
@@ -167,11 +168,25 @@ fn a_long_lease_lapses_while_its_third_reader_is_down() {
 
 #[test]
 fn restart_of_the_third_member_with_a_policy_costs_a_job_one_lease() {
+    check_restart_of_the_third_reader(|worker, _| worker.set_policies(Arc::default()));
+}
+
+#[test]
+fn restart_of_the_third_member_with_a_banks_key_costs_a_job_one_lease() {
+    check_restart_of_the_third_reader(|worker, mut topology| {
+        topology.banks.remove(&BankId(1));
+        worker.set_topology(topology.into());
+    });
+}
+
+/// `make_outdated` keeps a member from reading the jobs' inputs.
+fn check_restart_of_the_third_reader(make_outdated: fn(&mut Worker, Topology)) {
     let mut world = World::start_with_pool(1, 2, 64);
     world.job_timeout_ms = 20_000;
     for offset in [1, 2] {
+        let topology = world.cluster.topology.clone();
         world.call_worker(world.get_follower(offset), |worker, _| {
-            worker.set_policies(Arc::default())
+            make_outdated(worker, topology)
         });
     }
     // A guest takes the seat, so a second epoch lacks the member too.

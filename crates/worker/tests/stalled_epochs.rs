@@ -106,3 +106,71 @@ fn third_slow_member_is_found_as_soon_as_a_slow_coordinator_would_be() {
     let slow_members = world.get_status(world.get_coordinator()).slow_members;
     assert!(slow_members.contains(members[2].member), "{slow_members:?}");
 }
+
+#[test]
+fn restart_during_a_trial_does_not_make_the_new_boot_slow() {
+    let mut world = World::start(1, 2);
+    let member = world.get_follower(1);
+    world.kill_worker(member);
+    world.run_load(to_duration(1000));
+    world.boot_worker(member);
+    while world.get_status(member).counters.generated_block_count == 0 {
+        world.run_load(to_duration(40));
+    }
+    world.boot_worker(member);
+    world.run_load(to_duration(5000));
+    let status = world.get_status(world.get_coordinator());
+    assert_eq!(status.counters.slow_detection_count, 0);
+    assert!(world.get_status(member).is_ready());
+    world.assert_no_double_work(500);
+}
+
+#[test]
+fn former_guest_keeps_no_generator() {
+    let mut world = World::start(1, 2);
+    let (member, coordinator) = (world.get_follower(1), world.get_coordinator());
+    let last_start = Rc::new(RefCell::new(None));
+    let record = last_start.clone();
+    world.filter = Box::new(move |sender, recipient, message| {
+        if let Message::Generation(generation) = message
+            && (sender, recipient.group == sender.group) == (coordinator, false)
+            && generation.payload.is_empty()
+        {
+            record.replace(Some((recipient, generation.clone())));
+        }
+        true
+    });
+    world.kill_worker(member);
+    world.run_load(to_duration(2000));
+    world.boot_worker(member);
+    world.run_load(to_duration(8000));
+    let (guest, mut start) = last_start.take().unwrap();
+    assert_eq!(world.get_status(guest).guest_seat_count, 0);
+
+    // Only a generator that still exists can start another batch.
+    start.batch_count += 5;
+    world.filter = Box::new(move |sender, recipient, message| {
+        assert!(sender != guest || recipient.group == guest.group || !message.is_bulk());
+        true
+    });
+    world.call_worker(guest, |worker, now| {
+        worker.handle_message(now, coordinator, Message::Generation(start))
+    });
+    world.run_for(to_duration(100));
+}
+
+#[test]
+fn two_distant_members_are_unready_for_that_cause_and_delay_no_job() {
+    let mut world = World::start_with_pool(1, 2, 128);
+    let members = [1, 2].map(|offset| world.get_follower(offset));
+    (members.iter()).for_each(|&member| world.get_node(member).send_delay = to_duration(70));
+    world.run_load(to_duration(15_000));
+    for member in members {
+        let cause = world.get_status(member).find_unready_cause();
+        assert!(
+            cause.is_some_and(|cause| cause.contains("slow")),
+            "{cause:?}"
+        );
+    }
+    world.assert_no_double_work(500);
+}

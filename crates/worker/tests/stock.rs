@@ -163,3 +163,15 @@ fn remainders_that_fit_only_a_small_policy_displace_no_pool() {
     assert!(counters.discarded_block_count < max_count, "{counters:?}");
     world.check_verdicts();
 }
+
+#[test]
+fn member_is_not_ready_while_it_is_cut_from_its_group() {
+    let mut world = World::start(1, 2);
+    let member = world.get_follower(1);
+    for is_cut in [false, true, false] {
+        world.filter =
+            Box::new(move |sender, recipient, _| !is_cut || ![sender, recipient].contains(&member));
+        world.run_for(to_duration(5000));
+        assert_eq!(world.get_status(member).is_ready(), !is_cut);
+    }
+}

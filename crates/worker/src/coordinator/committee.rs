@@ -272,10 +272,12 @@ impl Committee {
         let late_seats = trial.find_late_seats(liveness, context.id.member, member);
         let is_late = !(late_seats & member).is_empty()
             && (has_ended || (is_overdue && trial.is_warm(now, warm_up_duration)));
-        let has_failed = is_late
-            || trial.check_stall(context, stall_timeout)
-            || !(self.slow_members.get_penalized(now, liveness) & member).is_empty()
-            || !(member - liveness.get_live_members()).is_empty();
+        // A trial is evidence only about the boots that it has seated.
+        let has_failed = !trial.has_restarted_member(liveness)
+            && (is_late
+                || trial.check_stall(context, stall_timeout)
+                || !(self.slow_members.get_penalized(now, liveness) & member).is_empty()
+                || !(member - liveness.get_live_members()).is_empty());
         if has_failed || trial.find_absence(liveness, &self.guests).is_some() {
             tracing::info!(?member, has_failed, "ended a trial");
             self.trial = None;

@@ -128,6 +128,13 @@ impl RunningEpoch {
         })
     }
 
+    pub(super) fn has_restarted_member(&self, liveness: &Liveness) -> bool {
+        self.members.iter().any(|member| {
+            liveness.get_heartbeat(member).incarnation
+                != self.plan.seats[usize::from(member)].incarnation
+        })
+    }
+
     /// Returns why the epoch cannot continue, if a seat is absent or has restarted.
     pub(super) fn find_absence(
         &self,
@@ -135,9 +142,7 @@ impl RunningEpoch {
         guests: &Guests,
     ) -> Option<&'static str> {
         let get_seat = |seat: u8| &self.plan.seats[usize::from(seat)];
-        let is_restarted =
-            |member| liveness.get_heartbeat(member).incarnation != get_seat(member).incarnation;
-        if !liveness.is_clique(self.members) || self.members.iter().any(is_restarted) {
+        if !liveness.is_clique(self.members) || self.has_restarted_member(liveness) {
             return Some("a member is absent");
         }
         ((MemberSet::ALL - self.members).iter())
