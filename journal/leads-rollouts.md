@@ -13,3 +13,10 @@ leader was then killed, and its successor received the result 200 ms before the 
 Three further runs of seed 1 passed, each with three refusals in 620 to 645 checks. Most were a 503 because the late operator's agent could not reach a
 replaced leader, or because the submitter lacked a bank. At that rate a run would now and then exceed 1% by chance, so the test runs outside CI, and the
 smaller test that it had replaced is back.
+
+## The two leads that were left (KD19)
+
+| Lead | Outcome |
+|---|---|
+| A check gets 503 if the bank that it waits for is removed | [Fixed](bugs/stopped-bank-removal-refuses-checks.md). `a_check_stops_waiting_for_a_stopped_bank_that_the_replicas_remove` covers it on processes. |
+| A replaced worker can hold no triples until the last member has the revision | Confirmed by reading, and no defect. Every two seats of a committee exchange keys, and a member must refuse an identity that its operator has not installed. So one of the two has no seat, and a guest takes it. The runbook installs the revision everywhere first, and now says why. |

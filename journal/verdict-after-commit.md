@@ -29,3 +29,14 @@ A new receipt revision, in the Rust, Python and TypeScript verifiers. A new key 
 That is a change of the protocol, and did not fit a round of bug fixes.
 
 **Meanwhile** the manual gives the true size: nine verdicts locate a payment below $5,000 within 5,000 / 3^9, or 25 cents. The expected failure of [the bug](bugs/refunded-job-yields-verdict.md) stays.
+
+## A third review
+
+A model looked for a fix that keeps the receipt's format, which programs that follow the manual depend on. There is none for a member:
+
+1. A receipt's mask is an HMAC under one key, so whoever deals its shares knows it whole. That must be the submitter, since any other dealer that operates a member would read another bank's verdict.
+2. The signature covers `masked_verdict`, and each signer hashes the payload. So each signer knows it before the result exists, let alone commits.
+3. With two members down, the submitter's member must sign.
+
+A second mask that only covers the transit fails at step 2. It would hide the verdict from the leader alone, and needs the replicas' decryption key above.
+Refusing short timeouts at such a group would make the leak harder to cause, but the submitter can pause its own member while two others are down, or its own leader. The design above stands, and remains unbuilt.

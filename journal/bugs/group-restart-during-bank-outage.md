@@ -16,3 +16,7 @@ STALL13 and KW15, found by an independent model tester. **Open.**
 So every fix pays on each check for two faults within one evaluation, at a time when all new checks are incomplete anyway. No verdict is wrong: it names the missing bank, and cannot approve.
 
 **Test.** `test_saved_job_is_complete_after_the_loss_of_its_group_and_of_an_agent` is an expected failure.
+
+**A second review** found no cheaper place for the input. At the tester's 202, it may be only at the agent that then dies and in the sockets of three paused members, so the members' disks would not help either.
+A copy at the leader also needs a second lease of the same attempt, which the ledger and the simulator's checks forbid today. P1 requires that the job's banks run, and P8 that at most one member is down,
+so the script asks for more than either promises. A second agent of the bank avoids it.

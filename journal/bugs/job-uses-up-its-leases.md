@@ -35,3 +35,11 @@ that rule, and a job that kept failing took new blocks every 800 ms for up to 60
 
 **Cost.** Members keep used blocks until the missing response has arrived. A last lease holds its slot until the deadline. If two members lack a key, or the blocks of a third lease, while a third member
 is down, the other candidate gets the job 800 ms later than before.
+
+## With batches (KD9)
+
+Each lease now has a new mask, so the cause above is gone. The limit stays for another reason: an attempt that may have opened its verdict [discloses one](refunded-job-yields-verdict.md), and contributors grant three beyond any budget.
+A release with proof that nothing was opened costs no attempt, and the last attempt waits for a silent group. What is left takes three groups' losses or restarts, each in the middle of one job's evaluation.
+
+A fourth attempt that contributors grant only within the budget would disclose nothing more. It was not built: P1 and the query budget's page say three, and the journal's bound on lost budgets is computed from that number.
+The expected failure tested the leases of single jobs, which only old logs have. It now tests batch leases.

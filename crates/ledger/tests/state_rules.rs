@@ -244,20 +244,6 @@ fn commit_stall_without_an_election_extends_live_leases() {
     assert_eq!(scenario.list_leases(GROUPS[0]), [lease]);
 }
 
-/// See `journal/bugs/job-uses-up-its-leases.md`.
-#[test]
-#[should_panic(expected = "RESULT26: the job gets no further lease")]
-fn job_is_leased_after_three_losses_of_triples() {
-    let (mut scenario, mut lease) = Scenario::start_lease(3000);
-    for _ in 0..3 {
-        scenario.report(GROUPS[0], |report| {
-            report.releases = vec![(lease.token, ReleaseReason::TriplesLost)]
-        });
-        lease = (scenario.list_leases(GROUPS[0]).pop())
-            .expect("RESULT26: the job gets no further lease");
-    }
-}
-
 #[test]
 fn attempts_are_limited() {
     for (reason, expected_count) in [

@@ -145,6 +145,22 @@ fn last_lease_is_never_replaced_and_can_finish_until_the_cutoff() {
     }
 }
 
+/// See `journal/bugs/job-uses-up-its-leases.md`.
+#[test]
+#[should_panic(expected = "RESULT26: the job gets no further lease")]
+fn job_is_leased_after_three_losses_of_triples() {
+    let mut scenario = Scenario::new();
+    let rows = scenario.build_rows(0..1, 60_000);
+    for _ in 0..3 {
+        let lease = scenario.lease_rows(GROUPS[0], &rows);
+        scenario.release_lease(&lease, false);
+    }
+    assert!(
+        !scenario.list_collectable_jobs().is_empty(),
+        "RESULT26: the job gets no further lease"
+    );
+}
+
 #[test]
 fn last_attempt_waits_for_a_release_or_for_the_last_seconds() {
     let mut scenario = Scenario::new();
