@@ -60,8 +60,12 @@ def get_command_name(command: str) -> str:
 
 
 def run_bulwark(
-    directory: Path, arguments: str, **environment: str
+    directory: Path, arguments: str, fatal_sync_number: int = 0
 ) -> subprocess.CompletedProcess[str]:
+    environment = {
+        "LD_PRELOAD": str(directory / "sync.so"),
+        "FATAL_SYNC_NUMBER": str(fatal_sync_number),
+    }
     words = [BINARY]
     for word in arguments.split():
         words += sorted(map(str, directory.glob(word))) if "*" in word else [word]
@@ -169,9 +173,9 @@ class Authority:
             run_successfully(self.cluster, f"authority {command} --directory {copy.directory}")
         return copy
 
-    def run_command(self, command: str, **environment: str) -> int:
+    def run_command(self, command: str, fatal_sync_number: int = 0) -> int:
         arguments = f"authority {command} --directory {self.directory}"
-        return run_bulwark(self.cluster, arguments, **environment).returncode
+        return run_bulwark(self.cluster, arguments, fatal_sync_number).returncode
 
     def try_command(self, command: str) -> bool:
         """Returns whether `command` was accepted. A refusal must change nothing."""
@@ -234,8 +238,7 @@ def test_command_that_is_killed_at_any_write_can_be_repeated(cluster: Path, comm
     accepted_states = list_accepted_states(start, command)
     for number in itertools.count(1):
         authority = start.copy_and_run()
-        environment = {"LD_PRELOAD": str(cluster / "sync.so"), "FATAL_SYNC_NUMBER": str(number)}
-        status = authority.run_command(command, **environment)
+        status = authority.run_command(command, number)
         if status == 0:
             assert number > 6
             break

@@ -22,4 +22,4 @@ forbids one to another user's file.
 ## Cost
 
 A crash between the two renames leaves the new book at `PATH.switching`. A model tester found that the repeat then failed with "No such file". It now stages that file again first, unless another one is staged:
-`switch_that_is_killed_between_its_renames_can_be_repeated`.
+`switch_that_is_killed_between_its_renames_can_be_repeated`. That test was not run without the fix; a real command that strace killed at its second rename was, and failed.
