@@ -38,3 +38,4 @@ A relayed request passes the same check of roles as a direct one, and only agent
 | No relay helps if the followers cannot connect to the leader | [A faster handover](bugs/unreachable-leader-expires-jobs.md) | There |
 
 Eight agents or workers together can still fill a follower's link. The other clients then wait for the handover, as they did before relays.
+That is [fixed](bugs/eight-clients-fill-relay-link.md) since.

@@ -145,6 +145,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [An heir whose ledger time was ahead deleted a removed shard's jobs early](heir-ahead-deletes-imported-jobs.md)
 - [LEDGER10: a recovery from intact logs lost every live job](intact-recovery-loses-live-jobs.md)
 - [LEAK6: triples could be leased before a recovery was logged](lease-before-recovery-is-logged.md)
+- [KS16: a false report of a lost entry removes fees](false-loss-report-gets-refunds.md)
 - [LEDGER16: a reported loss was never withdrawn](loss-report-never-withdrawn.md)
 - [A replica without its identity file exited at every start](missing-identity-file-stops-replica.md)
 - [A recovery during the upgrade expired a delivered success](mixed-recovery-expires-success.md)
@@ -343,6 +344,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A dishonest authority can substitute the workers' keys (KS5, open)](authority-substitutes-worker-keys.md)
 - [A damaged `cluster.json` put the leading digits of a token into an error](damaged-manifest-quotes-token-digits.md)
 - [DEPLOY7 and KO7: a revoked token kept working at a ready agent](failed-reload-keeps-revoked-token.md)
+- [KS7: a stored request opens to a root secret that is stolen later](stored-request-outlasts-its-job.md)
+- [KW18: the fee and the time of a decision are not signed](unsigned-fee-and-time.md)
 - [LEAK27: a bank's first root secret stays useful to its thief](first-root-secret-stays-useful.md)
 - [Nothing checked the former lines of a root secret](former-root-secret-line-unchecked.md)
 - [A key change with one member down made three workers unready](healthy-workers-unready-after-key-change.md)
@@ -583,6 +586,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Two superseded replicas blocked each other's recovery](superseded-replicas-deadlock.md)
 - [A recovery from a cut-off leader gave a job a second result](uncommitted-tail-changes-result.md)
 - [One bank's stalled or slow storage failed all banks' checks](unmeasured-storage-waits.md)
+- [KS17: eight clients could fill a follower's relay link](eight-clients-fill-relay-link.md)
 - [A leader that nobody could connect to kept leading (HANG8)](unreachable-leader-keeps-leading.md)
 - [LOSS20: an unreadable block was never rebuilt](unreadable-block-is-never-rebuilt.md)
 - [One unreadable block of a segment keeps the bank missing, and ends the audit export](unreadable-segment-block.md)

@@ -18,6 +18,6 @@
 
 **Fix.** No count of cells can show that, so the digits decide: two unquoted cells of a comma-separated file are refused if they read as one grouped number and one of them is an amount.
 
-**Test.** `split_amount_is_refused_in_a_row_that_omits_a_cell`.
+**Test.** `split_amount_is_refused_in_a_row_that_omits_a_cell`. On processes, the row was approved before, and is refused now.
 
 **Cost.** A true amount below $10 before a cell of three digits needs quotes. An unquoted decimal comma, as in `4800,50` before an omitted `reference`, equals a correct row, and stays undetected.

@@ -11,3 +11,8 @@ Found by an independent model tester. The fix of TOOL3 had caused it.
 **Test.** `test_rerun_pays_nothing_while_a_running_bank_has_no_book`, which failed without the fix.
 
 **Cost.** A fault that does not affect contributions, such as an invalid token entry, also keeps the incomplete rows until it is repaired.
+
+## A former lender that is still asked
+
+Another independent model tester got the same fees while such a bank's agent was down. `GET /v1/cluster` listed it in `unasked_banks` by its role, so the command and the dashboard ignored it.
+A bank is now unasked only if no shard asks it. Test: an assertion in `hold_from_after_the_statement_that_its_bank_has_no_book_counts`.

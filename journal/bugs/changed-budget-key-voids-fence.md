@@ -12,8 +12,8 @@
 
 ## A revision that changes the key text
 
-**Symptom.** A new shortest template or padding still moved the bucket. No earlier fence covered the new one, each agent had its share again, and a job that reached siblings on both revisions cost two units.
-Concurrent jobs at such siblings got 6 of 3 units, since the release of a charge read only its own bucket. All four were shown at the journal's interface, not on processes.
+**Symptom.** A new shortest template or padding still moved the bucket. No earlier fence covered the new one, and a job that reached siblings on both revisions cost two units.
+Concurrent jobs at such siblings exceeded the budget, since the release of a charge read only its own bucket. All three were shown at the journal's interface, not on processes.
 
 **Fix.** A fence names the reduced key, which no template changes, and the fenced agent also tests the former reduced keys, and the bucket's key for a fence of 28eb9ef9.
 The index entry of a reduced key lists the bucket keys that were charged under it, with their schemes. Every decision merges the buckets that the borrower has under other schemes. The log is unchanged.
@@ -21,8 +21,8 @@ The index entry of a reduced key lists the bucket keys that were charged under i
 **Failed attempt.** Merging every listed bucket added up the charges of different borrowers, such as `b-12` and `c-12`, and failed `budget_continues_after_a_return_to_a_former_format`.
 So two keys under one set of schemes switch the merge off, and only the peak applies, as before.
 
-**Tests.** `fence_covers_the_borrower_after_a_change_of_its_key`, `change_of_a_key_restores_no_share`, `concurrent_jobs_at_siblings_with_different_keys_share_one_budget`, `job_at_siblings_with_different_keys_costs_one_unit`,
-and `job_that_reaches_agents_with_different_templates_costs_one_unit`, which was an expected failure.
+**Tests.** `fence_covers_the_borrower_after_a_change_of_its_key`, `concurrent_jobs_at_siblings_with_different_keys_share_one_budget`, `job_at_siblings_with_different_keys_costs_one_unit`,
+and `job_that_reaches_agents_with_different_templates_costs_one_unit`, which was an expected failure. Each fails without the fix. `change_of_a_key_restores_no_share` passed before too.
 
 **Cost.** About 25 bytes of index for each budget. A fence also covers the IDs with the same reduced key, and each further key that is tested adds up to 0.4% of false matches.
 

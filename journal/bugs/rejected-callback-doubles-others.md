@@ -19,3 +19,5 @@ took exclusive turns, each turn would attempt the whole backlog again.
 **Test.** `two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other` in `crates/bulwark/tests/cluster/callbacks.rs`, and `exactly_one_of_two_failing_agents_is_the_holder`.
 
 **Cost.** One response of wire version 5. If the holder's path fails while a callback is being rejected, the next callback is 1.5 s late. An endpoint that needs over a second can still get a repeat.
+
+**Rejected later (KO3).** A failing holder could keep the lease exclusive during each first attempt. One whose path hangs always has such an attempt under steady traffic, so its sibling would never take over.

@@ -8,6 +8,6 @@
 
 **Fix.** The callback whose retry is due last is dropped.
 
-**Test.** `single_failure_is_retried_at_once_beside_more_rejected_callbacks_than_fit_in_memory`.
+**Test.** `single_failure_is_retried_at_once_beside_more_rejected_callbacks_than_fit_in_memory`, which was not run without the fix. The tester's script failed before, and passes.
 
 **Cost.** None known.

@@ -20,3 +20,4 @@ waited 6 s, since the rest of the shutdown followed it, so a slower attempt stil
 
 **No complete fix exists.** An endpoint may answer 10 s after an attempt that began at the signal, and the process must have exited by then. So an answer in the
 last 0.5 s, which is left for the exit, counts as a timeout and is retried.
+`callback_that_is_answered_15_seconds_after_a_sigterm_does_not_repeat` is expected to fail.

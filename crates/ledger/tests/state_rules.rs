@@ -908,6 +908,26 @@ fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an
     }
 }
 
+/// See `journal/bugs/false-loss-report-gets-refunds.md`.
+#[test]
+#[should_panic(expected = "KS16: a false report has removed a fee")]
+fn false_report_removes_no_fee_of_a_job_that_was_live_across_an_outage() {
+    let (mut scenario, lease) = Scenario::start_lease(30_000);
+    scenario.turn_on_version(6);
+    let time = scenario.0.now;
+    scenario.0.is_new_term = true;
+    scenario.append_tick(1000);
+    scenario.complete_lease(&lease);
+    scenario.decide_job(1);
+    scenario.append_tick(1);
+    assert_eq!(scenario.0.state.get_account(BANK).charged_count, 1);
+    let report = scenario.0.state.build_loss_report(BANK.into(), time, None);
+    scenario.0.append_entry(1, &[report]);
+    scenario.start_epoch();
+    let charged_count = scenario.0.state.get_account(BANK).charged_count;
+    assert!(charged_count == 1, "KS16: a false report has removed a fee");
+}
+
 /// A new leader serves an agent before or after its own first entry.
 #[test]
 fn a_rollback_is_announced_from_the_last_kept_entry() {

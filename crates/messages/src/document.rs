@@ -352,7 +352,7 @@ pub struct AgentView {
     pub name: Option<NodeId>,
     /// Every agent of the topology, with its longest delay at a shard's leader, or 0 if it is not late.
     pub agent_delays_ms: Vec<(NodeId, u64)>,
-    /// The banks of the topology that are inactive or inquiry-only, whose outage affects no other bank.
+    /// The banks of the topology that no shard asks, whose outage affects no other bank.
     #[serde(default)]
     pub unasked_banks: Vec<BankId>,
     /// The most other banks that a consortium-wide check can go ahead without.

@@ -58,6 +58,20 @@ fn request_without_contributors_verifies_only_a_consortium_wide_receipt() {
     assert_eq!(verify(&named_request), mismatch);
 }
 
+/// See `journal/bugs/unsigned-fee-and-time.md`.
+#[test]
+#[should_panic(expected = "KW18: a document with another fee verifies")]
+fn document_with_another_fee_does_not_verify() {
+    let job = SignedJob::new();
+    let mut document = job.sign_value(7).unwrap();
+    document.verify(&job.jwks).unwrap();
+    document.fee_cents += 1;
+    assert!(
+        document.verify(&job.jwks).is_err(),
+        "KW18: a document with another fee verifies"
+    );
+}
+
 #[test]
 fn equal_requests_have_unrelated_commitments() {
     let [subject, other] = [7, 8].map(|byte| build_header(JobId([byte; 16])).0.subject.unwrap());

@@ -61,8 +61,17 @@ async fn build_agent_view(
     let (reachable_replicas, recovering_replicas): (_, Vec<_>) =
         join_all(probes).await.into_iter().unzip();
     let (topology, record) = (agent.get_topology(), agent.get_record());
-    let (lenders, unasked_banks): (Vec<_>, _) = (topology.banks.keys().copied())
-        .partition(|&bank| *record.get_role(bank) == MemberRole::Lender);
+    let views = Vec::from_iter(
+        led_shards
+            .iter()
+            .filter_map(|shard| shard.get_newest_view()),
+    );
+    // A shard asks a former lender until it has reported the end of its holds.
+    let (lenders, unasked_banks): (Vec<_>, _) =
+        (topology.banks.keys().copied()).partition(|bank| {
+            *record.get_role(*bank) == MemberRole::Lender
+                || (views.iter()).any(|view| view.configuration.settings.banks.contains(bank))
+        });
     let agent_delays_ms = topology.list_agents().map(|id| {
         let delays = (led_shards.iter()).map(|shard| shard.late_agents.get_agent_delay(id));
         let delay_ms = delays.max().unwrap_or_default().as_millis() as u64;

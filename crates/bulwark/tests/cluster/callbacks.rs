@@ -271,3 +271,46 @@ async fn two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other() {
     // A machine that stalls the holder during an attempt, for the length of its lease, causes a repeat.
     assert!(references.len() <= 1, "repeated callbacks: {references:?}");
 }
+
+/// See `journal/bugs/sigterm-repeats-callbacks.md`.
+#[tokio::test]
+#[should_panic(expected = "KO3: the callback has repeated")]
+async fn callback_that_is_answered_15_seconds_after_a_sigterm_does_not_repeat() {
+    let workspace = Workspace::acquire().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_small_options();
+    options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
+    let bodies = Arc::new(Mutex::new(Vec::new()));
+    let recorded_bodies = bodies.clone();
+    let delay_response = async move |body: String| {
+        recorded_bodies.lock().unwrap().push(body);
+        tokio::time::sleep(Duration::from_secs(15)).await;
+    };
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/", post(delay_response))).into_future(),
+    );
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-00"));
+    let deliver_job = async |key: &str| {
+        let job_id = desk
+            .run_check(key, &build_request(key))
+            .await
+            .job_id
+            .to_string();
+        let has_callback = async || {
+            bodies
+                .lock()
+                .unwrap()
+                .iter()
+                .any(|body| body.contains(&job_id))
+        };
+        wait_until("the callback arrives", has_callback).await;
+    };
+    deliver_job("b-1").await;
+    cluster.stop_process(agent).await;
+    start_agent(&cluster, agent).await;
+    deliver_job("b-2").await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let callback_count = bodies.lock().unwrap().len();
+    assert!(callback_count == 2, "KO3: the callback has repeated");
+}

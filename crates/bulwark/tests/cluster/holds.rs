@@ -509,6 +509,8 @@ async fn hold_from_after_the_statement_that_its_bank_has_no_book_counts() {
     }
 
     // The bank gets no further hold, and is asked until its last one ends.
+    let status: Value = rival.fetch_json("/v1/cluster").await;
+    assert_eq!(status["agent_view"]["unasked_banks"], json!([]));
     let application = build_application("b-2", "loan-2");
     (desk.assert_unprocessable("second", &application, "inquiry-only")).await;
     let (status, _) = send_request(&desk, Method::DELETE, "/v1/holds/loan-1", "").await;

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the leader serves such a request only if the follower has authenticated the client under the
 //! leader's own topology. An outdated follower still accepts a key that has been revoked.
-//! All relayed calls between two replicas share one link, which no client can fill.
+//! All relayed calls between two replicas share one link, which fewer than 256 clients cannot fill.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -19,16 +19,37 @@ use crate::peer::{PeerRequest, PeerResponse, call_peer};
 /// The most calls of one client that a follower relays at a time: an eighth of those that a link allows.
 const MAX_RELAYED_CALL_COUNT: usize = 2048;
 
+/// A client's calls beyond these share half of the link.
+const RESERVED_CALL_COUNT: usize = 32;
+
 /// Counts each client's relayed calls.
-#[derive(Default)]
-pub(super) struct RelayedCalls(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
+pub(super) struct RelayedCalls {
+    client_permits: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
+    shared_permits: Arc<Semaphore>,
+}
+
+impl Default for RelayedCalls {
+    fn default() -> Self {
+        Self {
+            client_permits: Mutex::default(),
+            shared_permits: Semaphore::new(bulwark_transport::MAX_CALL_COUNT / 2).into(),
+        }
+    }
+}
 
 impl RelayedCalls {
-    fn try_acquire_permit(&self, client: NodeId) -> Option<OwnedSemaphorePermit> {
-        let mut permits = self.0.lock();
+    fn try_acquire_permit(
+        &self,
+        client: NodeId,
+    ) -> Option<(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>)> {
+        let mut permits = self.client_permits.lock();
         let permits = (permits.entry(client))
             .or_insert_with(|| Semaphore::new(MAX_RELAYED_CALL_COUNT).into());
-        permits.clone().try_acquire_owned().ok()
+        let shared_permit = match MAX_RELAYED_CALL_COUNT - permits.available_permits() {
+            ..RESERVED_CALL_COUNT => None,
+            _ => Some(self.shared_permits.clone().try_acquire_owned().ok()?),
+        };
+        Some((permits.clone().try_acquire_owned().ok()?, shared_permit))
     }
 }
 
@@ -87,5 +108,25 @@ impl Ledger {
             Err(error) => LedgerResponse::Rejected(error.to_string()),
         };
         PeerResponse::LeaderResponse(wire::encode(&response))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_types::ids::BankId;
+
+    use super::*;
+
+    #[test]
+    fn many_clients_leave_room_on_the_link_for_another() {
+        let calls = RelayedCalls::default();
+        let acquire_permits = |bank| {
+            let client = NodeId::Agent(BankId(bank).into());
+            Vec::from_iter(std::iter::from_fn(|| calls.try_acquire_permit(client)))
+        };
+        let permits = Vec::from_iter((0..128).map(acquire_permits));
+        assert_eq!(permits[0].len(), MAX_RELAYED_CALL_COUNT);
+        assert_eq!(permits[127].len(), RESERVED_CALL_COUNT);
+        assert!(permits.iter().map(Vec::len).sum::<usize>() < bulwark_transport::MAX_CALL_COUNT);
     }
 }

@@ -428,6 +428,23 @@ fn request_is_readable_with_any_secret_that_has_its_version() {
     }
 }
 
+/// See `journal/bugs/stored-request-outlasts-its-job.md`.
+#[test]
+#[should_panic(expected = "KS7: a later root secret opens the stored request")]
+fn root_secret_that_is_stolen_after_two_rotations_opens_no_earlier_request() {
+    let mut submission = Submission::new(&[BORROWER_ID]);
+    let mut secret = submission.fixture.get_secret(SUBMITTER).clone();
+    let request = submission.encrypt_request(&secret);
+    for _ in 0..2 {
+        let next_key = secret.prepare_next_version(&mut submission.fixture.rng);
+        secret.activate_version(next_key);
+    }
+    assert!(
+        submission.decrypt_request(&secret, &request).is_err(),
+        "KS7: a later root secret opens the stored request"
+    );
+}
+
 /// The ledger stores requests and verdict nonces, so later versions must derive the same from them.
 #[test]
 fn stored_request_and_verdict_key_never_change() {
