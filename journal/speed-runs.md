@@ -101,3 +101,8 @@ and the final limit on handshakes has none. Holds, an MTU of 1,500, and four tim
 
 **Question.** With two agents for each bank and one starved agent machine, what breaks at a cold start, after dropped connections, after a stall, and at two and four times the capacity?
 Does reopening the links between banks gradually end the storm of handshakes? And do holds work on separate machines? One machine cannot starve the agents alone, and its shared cores hid the storm.
+
+## Seventh series: one shard
+
+**Question.** In three alternating runs of each build: what is the capacity beside a starved agent machine, and the latency with two agents for each bank?
+And do the scheduler's repairs and one key confirmation a second change the sixth series' misses?
