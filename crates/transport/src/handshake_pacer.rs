@@ -4,14 +4,18 @@
 //! started. So on a starved thread they end in time, one group after another, and other work passes between them.
 //! A silent peer delays no other. See `journal/bugs/handshake-storm-sustains-itself.md`.
 
+use std::time::Duration;
+
 use tokio::{
     sync::{Mutex, Notify, Semaphore},
     task::yield_now,
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::{dialer::ATTEMPT_INTERVAL, session::pool::IDLE_RECONNECT_INTERVAL};
+use crate::dialer::ATTEMPT_INTERVAL;
 
+/// Between the attempts that no frame depends on: of a stripe, or of an idle link that is kept open.
+pub(crate) const IDLE_RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 /// With a round trip of 20 ms, this opens 270 links in a second.
 pub(crate) const MAX_CONNECT_COUNT: usize = 16;
 

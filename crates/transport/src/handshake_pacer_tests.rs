@@ -21,8 +21,7 @@ use tokio::{
 use crate::{
     Channel,
     dialer::{ATTEMPT_INTERVAL, Dialer},
-    handshake_pacer::{HandshakePacer, MAX_CONNECT_COUNT},
-    session::pool::IDLE_RECONNECT_INTERVAL,
+    handshake_pacer::{HandshakePacer, IDLE_RECONNECT_INTERVAL, MAX_CONNECT_COUNT},
     testing::TestNetwork,
     tls::ConnectionId,
 };

@@ -7,9 +7,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Channel,
+    handshake_pacer::IDLE_RECONNECT_INTERVAL,
     inbound::Server,
     link::Link,
-    session::{Session, pool::IDLE_RECONNECT_INTERVAL},
+    session::Session,
     tls::{ConnectionId, Peer},
 };
 

@@ -14,6 +14,7 @@ use tokio::{
 
 use crate::{
     frame::{Frame, FrameKind},
+    handshake_pacer::IDLE_RECONNECT_INTERVAL,
     inbound::PoolEvent,
     session::Session,
     tls::{ConnectionId, Stream},
@@ -24,8 +25,6 @@ use crate::{
 pub(crate) const MAX_CONNECTION_COUNT: usize = 16;
 /// A stripe or a session closes after one to two such intervals without a frame.
 pub(crate) const IDLE_INTERVAL: Duration = Duration::from_secs(60);
-/// Between the attempts that no frame depends on: of a stripe, or of an idle link that is kept open.
-pub(crate) const IDLE_RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 const PRIMARY_INDEX: u64 = 0;
 
 /// The connections of a session. They close when this is dropped.
