@@ -13,4 +13,15 @@ After a suspension of 1 s, 46 of 80 deadlines were 1 s early.
 
 **Cost.** One read of the directory after a forward step of the wall clock.
 
-**Open.** A pause that stops both clocks leaves no local sign, and has this effect for up to 2 s. That case of the test is expected to fail.
+## A pause that stops both clocks (KD17)
+
+It leaves no local sign, and had this effect for up to 2 s.
+
+**Fix.** Each response to a heartbeat has the ledger's time, and raises an estimate that lags it by over 50 ms. The leader answers a returning agent at once.
+
+**Test.** The same test, with checks from 0.5 s after the pause. It failed without the fix.
+
+**Cost.** 6 bytes in each response.
+
+**Open.** A check that arrives within that round trip still gets the short deadline, and that case of the test is expected to fail. The leader cannot repair it: the submitter's commitments bind the deadline,
+and a request that waited at its agent looks the same.

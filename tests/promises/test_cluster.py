@@ -90,11 +90,13 @@ def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None
 
 
 @pytest.mark.parametrize(
-    "stops_wall_clock",
+    ("stops_wall_clock", "delay_seconds"),
     [
-        False,
+        (False, 0),
+        (True, 0.5),
         pytest.param(
             True,
+            0,
             marks=pytest.mark.xfail(
                 raises=KnownBugError,
                 strict=False,
@@ -103,7 +105,9 @@ def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None
         ),
     ],
 )
-def test_suspended_agent_shortens_no_deadline(tmp_path: Path, *, stops_wall_clock: bool) -> None:
+def test_suspended_agent_shortens_no_deadline(
+    tmp_path: Path, delay_seconds: float, *, stops_wall_clock: bool
+) -> None:
     async def suspend_agents(run: Run) -> None:
         controls, agents = await soak.load_shim(run), run.cluster.list_processes("bank:")
         run.workload.consortium_wide_fraction = 0
@@ -113,6 +117,7 @@ def test_suspended_agent_shortens_no_deadline(tmp_path: Path, *, stops_wall_cloc
                 for item in agents
             )
         )
+        await asyncio.sleep(delay_seconds)
         await run.generate_plain_load(1)
         await run.drain()
 

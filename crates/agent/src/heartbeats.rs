@@ -101,6 +101,7 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
         match result {
             Ok(response) => {
                 shard.late_agents.replace_list(&response.late_agents);
+                shard.raise_clock(response.ledger_time);
                 if response.lacks_available_group && shard.is_ready() {
                     shard.request_refresh();
                 }

@@ -50,6 +50,13 @@ impl LedgerClock {
         }
     }
 
+    /// Makes the estimate at least `ledger_time` at `received_at`.
+    pub fn raise_time(&mut self, ledger_time: Timestamp, received_at: Instant) {
+        if self.get_time_at(received_at) < ledger_time {
+            (self.ledger_time, self.received_at) = (ledger_time, received_at);
+        }
+    }
+
     /// Returns the ledger time at `instant`, which can precede the sample.
     pub fn get_time_at(&self, instant: Instant) -> Timestamp {
         let later_ms = (instant - self.received_at).as_millis() as u64;

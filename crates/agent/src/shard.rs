@@ -49,6 +49,7 @@ const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_WALL_CLOCK_GAIN: Duration = Duration::from_millis(50);
 
 /// The newest directory.
+#[derive(Clone)]
 pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
@@ -151,6 +152,20 @@ impl Shard {
             };
             drop(timeout(interval, wait_for_request).await);
         }
+    }
+
+    /// Takes a `ledger_time` that has passed. The estimate lags it after a pause that stopped the host's clocks.
+    pub fn raise_clock(&self, ledger_time: Timestamp) {
+        let now = Instant::now();
+        self.view.send_if_modified(|view| {
+            if let Some(view) = view
+                && view.clock.get_time_at(now + MAX_WALL_CLOCK_GAIN) < ledger_time
+            {
+                Arc::make_mut(view).clock.raise_time(ledger_time, now);
+            }
+            // No directory has arrived.
+            false
+        });
     }
 
     fn get_outage_gauge(&self) -> metrics::Gauge {

@@ -4,7 +4,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use bulwark_types::ids::AgentId;
+use bulwark_types::{ids::AgentId, time::Timestamp};
 
 /// How long the leader holds a heartbeat. The agent sends the next one as soon as it has the response.
 pub const HEARTBEAT_INTERVAL_MS: u64 = 250;
@@ -67,6 +67,8 @@ pub struct HeartbeatResponse {
     pub late_agents: Vec<(AgentId, u32)>,
     /// Whether the shard's directory would show no available group.
     pub lacks_available_group: bool,
+    /// When the response was sent. It shows an agent that its own clocks have stood still.
+    pub ledger_time: Timestamp,
 }
 
 /// What a leader has received from one agent in its term. Only monitoring and the authority use it.

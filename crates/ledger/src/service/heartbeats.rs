@@ -16,7 +16,8 @@ impl Ledger {
         let response_time =
             (self.lock_probes()).record_heartbeat(agent, &heartbeat, Instant::now());
         sleep_until(response_time).await;
-        let time = self.compute_report_time(self.wait_for_leader_time().await?);
+        let ledger_time = self.wait_for_leader_time().await?;
+        let time = self.compute_report_time(ledger_time);
         // The agent repeats the counts of a heartbeat that has no response.
         let term = self.status.borrow().term;
         (self.observations.lock()).record_heartbeat(term, agent, &heartbeat);
@@ -31,6 +32,7 @@ impl Ledger {
         probes.record_probe(agent, now);
         Ok(HeartbeatResponse {
             lacks_available_group,
+            ledger_time,
             late_agents: probes.list_late_agents(topology.list_agents().chain(unknown_agents), now),
         })
     }
