@@ -76,3 +76,13 @@ metrics export, which an independent check had found, was fixed.
 The stock ratio is the mean stock in the run's last quarter over that in its second. Two results depend on the machine. Whether
 `deadline_race` reaches 200 successes/s near the cut-off depends on its disk delays matching the job latency. The refusal p99 of `burst`
 needs spare cores for the bursting bank's agent: with one thread it is about 500 ms.
+
+## Readiness and hung syncs in the fault matrix
+
+The first run with the new cells found four bugs: [a slow link](bugs/slow-link-to-one-agent-refuses-all.md), [a hung key set](bugs/hung-key-set-stops-shard.md), and agents that stayed ready [without a book](bugs/hung-book-load-leaves-agent-ready.md)
+and [without a connection](bugs/unreachable-agent-stays-ready.md).
+
+The first version of the readiness check started 5 s after the fault. `agent.large-packets` then failed by one request, since the agent was ready for 7.3 s: each replica's connection must first carry a large call and time out, and the
+agent then allows 2 s for a reconnection. The check now starts after 8 s, which the two bugs about readiness still exceeded.
+
+Three cells failed at the same instant while compilers filled the host's disk queue, with commits of 300 to 700 ms. They passed on a memory file system.

@@ -489,6 +489,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A slow link between the leader and one agent refused every bank's checks](slow-link-to-one-agent-refuses-all.md)
 - [One agent's hung write of `jwks.json` refused every bank's checks](hung-key-set-stops-shard.md)
 - [An agent stayed ready for 10 s while its book's loader hung](hung-book-load-leaves-agent-ready.md)
+- [An agent that no replica could reach stayed ready for 18 s](unreachable-agent-stays-ready.md)
 - [One congested link collapsed the production of a group](slow-link-collapses-generation.md)
 - [STALL8: a slow spare kept a recovered member unseated](slow-spare-keeps-member-unseated.md)
 - [HANG24: with every worker's link at 100 Mbit/s, admitted jobs expire](slow-worker-links-expire-jobs.md)

@@ -1,7 +1,7 @@
 //! Notices that no replica of a shard can connect to this agent, and so none can ask it for a contribution.
 //!
 //! Heartbeats do not show that, since the agent opens their connection itself. Each replica keeps a connection
-//! to each agent open, so the measurement needs no message.
+//! to each agent open, so the measurement needs only probes while all of those are idle.
 
 use std::time::Duration;
 
@@ -19,9 +19,9 @@ use tokio::time::Instant;
 pub struct Reachability(Mutex<Option<Instant>>);
 
 pub fn has_replica_connection(network: &Network, shard: ShardId) -> bool {
-    (0..REPLICA_COUNT as u8).any(|replica| {
-        network.has_inbound_connection(NodeId::Ledger(ReplicaId { shard, replica }), Channel::Batch)
-    })
+    let replicas =
+        (0..REPLICA_COUNT as u8).map(|replica| NodeId::Ledger(ReplicaId { shard, replica }));
+    network.check_inbound_connections(replicas, Channel::Batch)
 }
 
 impl Reachability {

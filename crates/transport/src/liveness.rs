@@ -23,7 +23,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The consecutive retransmission timeouts of a stall. With the tail loss probe, three transmissions are unanswered.
 pub(crate) const STALL_TIMEOUT_COUNT: u8 = 2;
 /// A watched link gets a probe after this long without a write. An agent's heartbeats come sooner.
-const MAX_WATCHED_IDLE_DURATION: Duration = Duration::from_millis(400);
+pub(crate) const MAX_WATCHED_IDLE_DURATION: Duration = Duration::from_millis(400);
 
 /// The primary connection of a session.
 struct Connection {
@@ -36,14 +36,16 @@ struct Connection {
     close_signal: Arc<Notify>,
 }
 
-impl Connection {
+impl Link {
     /// Sends a frame that only the peer's kernel answers, unless data has left within `max_idle_duration`.
-    fn send_probe(&self, max_idle_duration: Duration) {
-        if self.link.measure_write_age() >= max_idle_duration {
-            let _ = (self.link).push_frame(Frame::new(FrameKind::Probe, 0, Bytes::new()));
+    pub(crate) fn send_probe(&self, max_idle_duration: Duration) {
+        if self.measure_write_age() >= max_idle_duration {
+            let _ = self.push_frame(Frame::new(FrameKind::Probe, 0, Bytes::new()));
         }
     }
+}
 
+impl Connection {
     /// Returns whether the connection has just stalled.
     fn update_stall(&mut self, read_state: &TcpStateReader) -> bool {
         let (now, age) = (Instant::now(), self.link.measure_write_age());
@@ -126,14 +128,15 @@ impl StallMonitor {
             for connection in connections.values_mut() {
                 has_new_stall |= connection.update_stall(read_state);
                 if connection.link.is_watched() {
-                    connection.send_probe(MAX_WATCHED_IDLE_DURATION);
+                    connection.link.send_probe(MAX_WATCHED_IDLE_DURATION);
                 }
             }
             // On a lossy network, probes stall too.
             if has_new_stall && Instant::now() >= next_probe_time {
                 (has_new_stall, next_probe_time) =
                     (false, Instant::now() + ACKNOWLEDGEMENT_TIMEOUT);
-                (connections.values()).for_each(|connection| connection.send_probe(CHECK_INTERVAL));
+                (connections.values())
+                    .for_each(|connection| connection.link.send_probe(CHECK_INTERVAL));
             }
             // Random loss stalls no majority. Accepted connections do not count, since peers replace them.
             let opened = || connections.values().filter(|entry| entry.is_client);

@@ -159,3 +159,25 @@ async fn stalled_inbound_connection_stays_open_and_is_not_working() {
     client.stalled_sockets.lock().clear();
     timeout(TIMEOUT, wait_until_working(true)).await.unwrap();
 }
+
+#[tokio::test]
+async fn checking_an_idle_inbound_connection_shows_that_it_is_dropped() {
+    let client = start_idle_client().await;
+    let (network, replica) = (&client.network, &client.replicas[0]);
+    (replica
+        .process
+        .0
+        .send(network.get_node(), Channel::Batch, Bytes::new()))
+    .unwrap();
+    let wait_until_working = async |expected| {
+        while network.has_working_inbound_connection(replica.node, Channel::Batch) != expected {
+            network.check_inbound_connections([replica.node], Channel::Batch);
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_until_working(true)).await.unwrap();
+    sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
+    let is_inbound = |socket: &RawFd| client.replicas.iter().all(|entry| entry.socket != *socket);
+    (client.stalled_sockets.lock()).extend((0..4096).filter(is_inbound));
+    timeout(TIMEOUT, wait_until_working(false)).await.unwrap();
+}

@@ -24,6 +24,7 @@ use crate::{
     frame::{Frame, FrameKind},
     inbound::Server,
     link::{Call, Link},
+    liveness::MAX_WATCHED_IDLE_DURATION,
     outbound::run_link,
     tcp_state::TcpState,
 };
@@ -199,6 +200,22 @@ impl Network {
     /// Returns whether `peer` has opened a connection to this process on `channel` that is still open.
     pub fn has_inbound_connection(&self, peer: NodeId, channel: Channel) -> bool {
         (self.0.server.get_client_link(peer, channel)).is_some_and(|link| link.has_session())
+    }
+
+    /// Returns whether any of `peers` has an inbound connection on `channel`. If all of those are idle, it probes
+    /// them, so that a dropped one closes within seconds and not at its keepalive.
+    pub fn check_inbound_connections(
+        &self,
+        peers: impl IntoIterator<Item = NodeId>,
+        channel: Channel,
+    ) -> bool {
+        let links =
+            (peers.into_iter()).filter_map(|peer| self.0.server.get_client_link(peer, channel));
+        let links = Vec::from_iter(links.filter(|link| link.has_session()));
+        if (links.iter()).all(|link| link.measure_write_age() >= MAX_WATCHED_IDLE_DURATION) {
+            (links.iter()).for_each(|link| link.send_probe(MAX_WATCHED_IDLE_DURATION));
+        }
+        !links.is_empty()
     }
 
     /// Like [`Self::has_inbound_connection`], but false while the connection's packets are dropped.
