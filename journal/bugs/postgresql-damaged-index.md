@@ -10,7 +10,7 @@ KW6, a known limit, from an independent model tester's list.
 
 **Fix.** The trigger logs each written row's table and `ctid`. A read takes the row from that position, and looks it up by every B-tree or hash index that has all columns of a key, with the index's own predicate, operators and collations. A miss causes a snapshot, and the log names the index.
 That replaces the lookup of `loan_id`, the test of its plan, and the search for former tables. The position is a prefix of the logged key, since a new column would stop a subscriber that has the former table.
-An index with only some columns of a key is not checked: one on a branch office would read all its loans for each written row. Nor is one whose query the log's owner cannot run, as if its function needs the writer's `search_path`.
+An index with only some columns of a key is not checked: one on a branch office would read all its loans for each written row. Nor is one whose query the log's owner cannot run, as if its function needs the writer's `search_path`. In the first version that error made each write a reload, which an independent model tester also found, and showed for a domain over an enum too.
 
 **Tests.** `changes::loan_that_a_damaged_partial_index_lacks_counts_at_once` was the expected failure, and now also runs beside a primary key. `row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once` has five kinds of index, and correct rows that cause no snapshot.
 

@@ -19,9 +19,11 @@ Another independent model tester loaded today's export and then yesterday's, bet
 
 **Cause.** With a control row for each loan, or totals at snapshots only, only a snapshot advanced the book's `as_of`.
 
-**Fix.** The cursor's `as_of` is the control relation's after each read. The cursor knows one loan with the least `as_of`, and a read selects the least again if that loan changes or a changed loan has an earlier one. With totals at snapshots only, each read with changes selects it.
+**Fix.** The cursor's `as_of` is the control relation's after each read. The cursor knows one loan with the least `as_of`, and a read selects the least again if that loan changes and no changed loan keeps that time. With totals at snapshots only, each read with changes selects it.
 The greatest changed `as_of` was no substitute: it refuses a bank that loads its cards more often than its mortgages. Storing each loan's `as_of` needs no scan, but about 40 bytes a loan and a second copy.
 
 **Tests.** The test above now has all three forms, and `followed_book_has_the_least_stored_as_of_of_its_loans_after_each_change` compares the two times.
+
+A tester then showed that one update of that loan kept a bank of 4 million loans missing for 15 s: the query ordered ties by `loan_id`, which no index on `as_of` serves, and formatted every row. It now does neither, and an update that keeps the time needs no query: `change_that_keeps_the_least_as_of_needs_no_search_for_it`.
 
 **Cost.** Such a read takes a second round trip, and without an index on `as_of` a scan, as does each snapshot. A job that always updates the oldest loans next causes one for each of its transactions.

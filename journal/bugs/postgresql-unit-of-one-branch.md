@@ -37,3 +37,8 @@ Two tests that expected a note for a missing privilege now expect the refusal.
 
 **Cost.** A `UNION` book is read twice, and takes 20 to 40 more bytes a loan. For two branches of 2 million loans, a snapshot took 9.3 to 11.6 s instead of 3.0 to 4.6 s without the check, in three alternating runs of a development build on four oversubscribed cores. No function had over 6% of the profile. It was not measured on idle cores. A read of one changed loan took 2 ms with 2 branches, 5 ms with 16 and 25 ms with 64, and a connection's first read up to 0.5 s.
 A summed `UNION` of principal and fees needs means for the fees once ten loans have more fees than principal. A changed `UNION` view needs the change log's SQL again. A wrong unit in the smaller term of a sum equals a fee, and stays a limit.
+
+**An independent model tester's two finds in that fix.**
+
+- Under `coalesce(u.balance, loans.balance)`, every branch returned the loans without a row in the `UNION`. They went to the first, diluted its mean, and a debtor was approved. Each `UNION` now also has a branch without any of its rows, which wins ties: `amounts_from_outside_a_joined_union_do_not_count_for_its_branches`.
+- A correct view that divides by a count over a `UNION` was refused, since a branch alone divided by zero. In a branch's text, such a division is now NULL. It is a further shape of the test above. Another error still refuses the book, and names the remedy.

@@ -19,7 +19,9 @@ use super::{
 };
 
 /// Each branch's query has the text of all others, so the server's time to parse them is quadratic.
-pub const MAX_PATH_COUNT: usize = 64;
+const MAX_PATH_COUNT: usize = 64;
+/// With the paths that omit a whole `UNION`.
+pub const MAX_BRANCH_COUNT: usize = 256;
 /// The values of `SubLinkType` for a subquery that returns a value, and not a condition.
 const VALUE_SUBLINK_TYPES: [u32; 2] = [4, 6];
 /// The column number of a `VAR` that is a whole row.
@@ -28,15 +30,27 @@ const WHOLE_ROW: i16 = 0;
 /// One combination of operands.
 #[derive(Clone, Default)]
 pub struct Path {
+    /// The opposite of each is empty. So with both operands of a `UNION`, the value is what that does not supply.
     pub operands: BTreeSet<Operand>,
     /// The first table that the value reads.
     pub table_oid: Option<u32>,
 }
 
 impl Path {
-    /// Returns whether no `UNION` has one operand in each.
+    /// Returns whether both have the same operands of each `UNION` that both pass.
     pub fn is_compatible(&self, other: &Self) -> bool {
-        (self.operands.iter()).all(|operand| !other.operands.contains(&operand.get_opposite()))
+        self.operands.iter().all(|operand| {
+            let sides = [*operand, operand.get_opposite()];
+            let [own, others] =
+                [self, other].map(|path| sides.map(|side| path.operands.contains(&side)));
+            own == others || others == [false; 2]
+        })
+    }
+
+    /// Returns the number of `UNION`s that have no rows.
+    pub fn count_omitted_unions(&self) -> usize {
+        let is_omitted = |operand: &&Operand| self.operands.contains(&operand.get_opposite());
+        self.operands.iter().filter(is_omitted).count() / 2
     }
 }
 
@@ -53,6 +67,14 @@ pub fn list_column_paths(
         recursive_queries: HashSet::new(),
     }
     .trace_relation(relation_oid, number)
+}
+
+pub fn check_branch_count(count: usize) -> Result<()> {
+    ensure!(
+        count <= MAX_BRANCH_COUNT,
+        "the amounts have too many combinations of branches"
+    );
+    Ok(())
 }
 
 fn build_undivided_paths() -> Vec<Path> {
@@ -73,10 +95,14 @@ fn combine_paths(inputs: impl IntoIterator<Item = Result<Vec<Path>>>) -> Result<
                     });
                 }
             }
+            let whole_paths = combined
+                .iter()
+                .filter(|path| path.count_omitted_unions() == 0);
             ensure!(
-                combined.len() <= MAX_PATH_COUNT,
+                whole_paths.count() <= MAX_PATH_COUNT,
                 "an amount has over {MAX_PATH_COUNT} branches or combinations of branches"
             );
+            check_branch_count(combined.len())?;
         }
         Ok(combined)
     })
@@ -139,15 +165,37 @@ impl<'a> Tracer<'a> {
         number: i16,
         scopes: &[&'a Node],
     ) -> Result<Vec<Path>> {
+        let mut paths = self.trace_operands(node, number, scopes)?;
+        // An outer join or a subquery can give a value without any row of the `UNION`.
+        let mut union = node;
+        while union.kind == "SETOPERATIONSTMT" {
+            if union.parse_field::<u32>("op")? == SETOP_UNION {
+                paths.push(Path {
+                    operands: [0, 1].map(|side| Operand::new(union, side)).into(),
+                    table_oid: None,
+                });
+                break;
+            }
+            union = union.get_field("larg")?;
+        }
+        Ok(paths)
+    }
+
+    fn trace_operands(
+        &mut self,
+        node: &'a Node,
+        number: i16,
+        scopes: &[&'a Node],
+    ) -> Result<Vec<Path>> {
         if node.kind == "RANGETBLREF" {
             return self.trace_entry(node.parse_field("rtindex")?, number, scopes);
         } else if node.parse_field::<u32>("op")? != SETOP_UNION {
             // Each row of `EXCEPT` or `INTERSECT` is one of its left operand.
-            return self.trace_operation(node.get_field("larg")?, number, scopes);
+            return self.trace_operands(node.get_field("larg")?, number, scopes);
         }
         let mut paths = Vec::new();
         for (side, name) in ["larg", "rarg"].into_iter().enumerate() {
-            for mut path in self.trace_operation(node.get_field(name)?, number, scopes)? {
+            for mut path in self.trace_operands(node.get_field(name)?, number, scopes)? {
                 path.operands.insert(Operand::new(node, side));
                 paths.push(path);
             }

@@ -1,10 +1,14 @@
 //! Checks the unit of each `UNION` branch of a relation, since a small branch does not move the mean of the book.
 //!
 //! Invariant: after a snapshot and after each read, each positive amount of the book counts in exactly one mean. That is
-//! the mean of the first branch that alone comes closest to the amount, or else that of the amounts which no branch
-//! returns. A book whose branches cannot be read is refused.
+//! the mean of the branch that alone comes closest to the amount, or else that of the amounts which no branch returns.
+//! Among equal branches it is the first with the fewest `UNION`s, so an amount dilutes none that has not supplied it.
+//! A book whose branches cannot be read is refused.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
+};
 
 use anyhow::{Context, Result, bail};
 use bulwark_sealing::VALUE_COUNT;
@@ -12,7 +16,7 @@ use futures::future::try_join;
 use tokio_postgres::SimpleQueryRow;
 
 use super::{
-    SourceContext, amount_operands::MAX_PATH_COUNT, connection::Connection, layout::Layout,
+    SourceContext, amount_operands::MAX_BRANCH_COUNT, connection::Connection, layout::Layout,
     timing::SNAPSHOT_TIMEOUT, units::check_means,
 };
 use crate::{Book, LoanKey, config::ExpectedMeans};
@@ -20,7 +24,7 @@ use crate::{Book, LoanKey, config::ExpectedMeans};
 /// The mean of fewer amounts can be a tenth of the expected one by chance, as for a product's first loan.
 const MIN_AMOUNT_COUNT: i128 = 10;
 const FETCH_ROW_COUNT: usize = 20_000;
-const _: () = assert!(MAX_PATH_COUNT * VALUE_COUNT <= u8::MAX as usize);
+const _: () = assert!(MAX_BRANCH_COUNT <= 1 << u8::BITS);
 
 /// The sum and the count of the positive amounts of each column.
 type Sums = [(i128, i128); VALUE_COUNT];
@@ -30,6 +34,7 @@ struct BranchMean {
     name: String,
     expected_means: ExpectedMeans,
     has_amount: [bool; VALUE_COUNT],
+    omitted_union_count: usize,
     sums: Sums,
 }
 
@@ -91,25 +96,28 @@ impl BranchMeans {
         {
             bail!(
                 "expected_mean_cents_by_table has {name:?}, expected the table of a UNION branch: {:?}",
-                Vec::from_iter(names)
+                Vec::from_iter(names.iter().filter(|name| !name.starts_with(relation_name)))
             );
         }
-        let build_mean = |names: &[&String], has_amount| BranchMean {
+        let build_mean = |names: &[&String], has_amount, omitted_union_count| BranchMean {
             name: names[0].clone(),
             expected_means: get_means(names),
             has_amount,
+            omitted_union_count,
             sums: Sums::default(),
         };
         let branch_means = Vec::from_iter(branches.iter().map(|branch| {
             let names = [&branch.name, &branch.table_name, relation_name];
-            build_mean(&names, branch.has_amount)
+            build_mean(&names, branch.has_amount, branch.omitted_union_count)
         }));
-        if !(branch_means.iter()).any(|branch| is_checked(branch.expected_means)) {
+        if !(branch_means.iter())
+            .any(|branch| branch.omitted_union_count == 0 && is_checked(branch.expected_means))
+        {
             return Ok(Self::default());
         }
         let mut means = Self {
             branches: branch_means,
-            remainder: Some(build_mean(&[relation_name], Default::default())),
+            remainder: Some(build_mean(&[relation_name], Default::default(), 0)),
             assignments: HashMap::with_capacity(book.get_statistics().loan_count),
         };
         for (index, branch) in branches.iter().enumerate() {
@@ -131,7 +139,7 @@ impl BranchMeans {
             };
             (means.read_branch(connection, &statement, index, book).await).with_context(|| {
                 format!(
-                    "cannot check the unit of the loans of {}{advice}",
+                    "cannot check the unit of the loans of {}{advice}; if all branches have the right unit, set expected_mean_cents_by_table.{relation_name:?} = {{}}",
                     branch.name
                 )
             })?;
@@ -212,9 +220,15 @@ impl BranchMeans {
                 similarity: (1.0 + 254.0 * ratio.min(ratio.recip())) as u8,
             };
             let assignment = &mut assignments[index];
-            if (candidate.similarity, assignment.branch_index)
-                > (assignment.similarity, candidate.branch_index)
-            {
+            let compute_rank = |assignment: Assignment| {
+                let branch = &self.branches[usize::from(assignment.branch_index)];
+                (
+                    assignment.similarity,
+                    branch.omitted_union_count,
+                    Reverse(assignment.branch_index),
+                )
+            };
+            if compute_rank(candidate) > compute_rank(*assignment) {
                 add_amount(&mut self.branches, *assignment, index, cents, -1);
                 add_amount(&mut self.branches, candidate, index, cents, 1);
                 *assignment = candidate;

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use bulwark_sealing::VALUE_COUNT;
 
 use super::{
-    amount_operands::{Path, list_column_paths},
+    amount_operands::{Path, check_branch_count, list_column_paths},
     catalog::{Dependency, ObjectKind, Relation},
     columns::{HOLDER_OFFSET, LoanColumns},
     connection::Connection,
@@ -13,7 +13,7 @@ use super::{
     relation_texts::{
         DOLLAR_QUOTE, RelationText, format_with_clause, list_readers, read_relation_texts,
     },
-    union_operands::UnionViews,
+    union_operands::{UnionViews, guard_divisions},
 };
 use crate::AMOUNT_COLUMNS;
 
@@ -25,8 +25,10 @@ const EQUALITY_QUERY: &str = "
 pub struct Branch {
     /// The table that supplies its `loan_id`, with its schema, as in `expected_mean_cents_by_table`.
     pub table_name: String,
-    /// `table_name`, and if that has several branches, `#` and the position among those, from 1.
+    /// `table_name`, and if that has several branches, `#` and the position among those, from 1. It ends in `#0` if
+    /// the branch omits a whole `UNION`.
     pub name: String,
+    pub omitted_union_count: usize,
     /// For each amount, whether this is one of its branches.
     pub has_amount: [bool; VALUE_COUNT],
     /// The views that read an omitted operand, with the text that they have in this branch.
@@ -69,12 +71,16 @@ impl Branch {
                 .find(|object| Some(object.oid) == oid && !object.kind.is_function())
                 .map_or(relation.name.clone(), Dependency::to_string)
         }));
+        let whole_count = paths.partition_point(|(path, _)| path.count_omitted_unions() == 0);
         let cells = (columns.cells[..HOLDER_OFFSET].iter()).map(|cell| format!("{cell}::text"));
         let cells = Vec::from_iter(cells).join(", ");
         let build_branch = |(index, (path, has_amount)): (usize, (Path, _))| {
             let (all_views, changed_oids) = (views.omit_opposite_operands(&path.operands))
                 .context("the text of a view does not show the operands of its UNION")?;
-            let views = list_readers(all_views, changed_oids);
+            let mut views = list_readers(all_views, changed_oids);
+            for query in views.iter_mut().filter_map(|view| view.query.as_mut()) {
+                *query = guard_divisions(query);
+            }
             let [with_clause, relation_name] =
                 format_with_clause(&views, &relation.name, |_| String::new());
             ensure!(
@@ -85,11 +91,13 @@ impl Branch {
             let count_branches =
                 |names: &[String]| names.iter().filter(|name| **name == table_name).count();
             Ok(Self {
-                name: match count_branches(&table_names) {
+                name: match count_branches(&table_names[..whole_count]) {
+                    _ if index >= whole_count => format!("{table_name}#0"),
                     1 => table_name.clone(),
                     _ => format!("{table_name}#{}", count_branches(&table_names[..=index])),
                 },
                 table_name,
+                omitted_union_count: path.count_omitted_unions(),
                 has_amount,
                 views,
                 with_clause,
@@ -159,5 +167,7 @@ fn list_amount_paths(
         }
     }
     paths.retain(|(path, _)| !path.operands.is_empty());
+    paths.sort_by_key(|(path, _)| path.count_omitted_unions());
+    check_branch_count(paths.len())?;
     Ok(paths)
 }

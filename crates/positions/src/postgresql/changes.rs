@@ -74,6 +74,7 @@ pub struct Changes {
     control: Option<Control>,
     /// Set if the read has the control record or its `as_of`.
     time: Option<ControlTime>,
+    /// One that has the `as_of` of `time`, or else `changed_as_of`.
     oldest_loan_id: Option<String>,
     /// The least `as_of` of the changed loans.
     changed_as_of: Option<Timestamp>,
@@ -137,7 +138,7 @@ impl Cursor {
         }
     }
 
-    /// Returns whether `changes` lack the book's stored `as_of`, and can have altered it. Its query can need a scan.
+    /// Returns whether `changes` lack the book's stored `as_of`, and can have raised it. Its query can need a scan.
     fn needs_as_of(&self, changes: &Changes) -> bool {
         let (Some(as_of), None) = (self.get_stored_as_of(), changes.time) else {
             return false;
@@ -146,7 +147,7 @@ impl Cursor {
             (self.oldest_loan_id.as_deref()).is_none_or(|id| row.get(1) == Some(id))
         };
         changes.rows.iter().any(is_oldest)
-            || (changes.changed_as_of).is_some_and(|changed_as_of| changed_as_of < as_of)
+            && (changes.changed_as_of).is_none_or(|changed_as_of| changed_as_of > as_of)
     }
 
     /// `control_text` is a query of [`ControlQuery`].
@@ -222,7 +223,12 @@ impl Cursor {
             branch_rows,
             control,
             time,
-            oldest_loan_id: as_of_row.as_ref().and_then(parse_oldest_loan_id),
+            oldest_loan_id: match &as_of_row {
+                Some(row) => parse_oldest_loan_id(row),
+                None => subtotal
+                    .as_ref()
+                    .and_then(|row| row.get(1).map(String::from)),
+            },
             changed_as_of: (subtotal.as_ref())
                 .and_then(|row| parse_milliseconds(row.get(CELL_OFFSET)?)),
             started_at,
@@ -282,6 +288,11 @@ impl Cursor {
         if let Some(time) = changes.time {
             let expiry = time.build_expiry(changes.started_at, self.max_age)?;
             self.expiry = time.has_stored_as_of().then_some(expiry);
+            self.oldest_loan_id.clone_from(&changes.oldest_loan_id);
+        } else if let (Some(expiry), Some(as_of)) = (&mut self.expiry, changes.changed_as_of)
+            && as_of <= expiry.as_of
+        {
+            expiry.as_of = as_of;
             self.oldest_loan_id.clone_from(&changes.oldest_loan_id);
         }
         check_units(book, self.expected_means)?;

@@ -103,17 +103,13 @@ impl ControlQuery {
             cells.join(", "),
             &relation.name,
         );
-        // A job that writes its loans in the order of their IDs changes this one last.
         let (id_cell, order) = match loan_id {
-            Some(_) => (
-                "source.loan_id::text",
-                "ORDER BY source.as_of, source.loan_id DESC",
-            ),
+            Some(_) => ("loan_id", "ORDER BY as_of"),
             None => ("NULL", ""),
         };
         Ok(Self {
             as_of_text: format!(
-                "(SELECT 'as_of'::text, {now}, {}, {id_cell}{} FROM {name} AS source {order} LIMIT 1)",
+                "(SELECT 'as_of'::text, {now}, {}, loan_id::text{} FROM (SELECT as_of, {id_cell} AS loan_id FROM {name} {order} LIMIT 1) AS source)",
                 format_milliseconds("source.as_of"),
                 ", NULL".repeat(loan_columns.cells.len() - 2)
             ),

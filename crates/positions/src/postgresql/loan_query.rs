@@ -6,6 +6,8 @@ use super::{connection::Connection, layout::Layout, plans::explain_query, timing
 
 /// For `EXPLAIN`. The planner assumes 10 elements, as for the parameter of a generic plan.
 pub const UNKNOWN_LOAN_IDS: &str = "(SELECT NULL::text[])";
+/// The subject of the control totals: a loan with their least `as_of`.
+const OLDEST_LOAN_ID: &str = "(array_agg(source.loan_id::text ORDER BY source.as_of))[1]";
 /// Similar estimates favor [`ReadStrategy::EachLoan`], which is the simplest.
 const MIN_COST_RATIO: f64 = 2.0;
 
@@ -94,7 +96,7 @@ pub fn format_query_for_each_loan(
     );
     if let Some(cells) = &layout.control_query.subtotal_cells {
         query += &format!(
-            " UNION ALL SELECT 'subtotal', NULL, {cells} FROM (SELECT DISTINCT changed.id FROM {ids}) AS changed, LATERAL (SELECT * FROM {control} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source"
+            " UNION ALL SELECT 'subtotal', {OLDEST_LOAN_ID}, {cells} FROM (SELECT DISTINCT changed.id FROM {ids}) AS changed, LATERAL (SELECT * FROM {control} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source"
         );
     }
     query
@@ -113,7 +115,7 @@ pub fn format_query_for_all_loans(layout: &Layout, loan_ids: &str) -> String {
     if let Some(cells) = &layout.control_query.subtotal_cells {
         let control = &layout.control_query.relation_name;
         query += &format!(
-            " UNION ALL SELECT 'subtotal', NULL, {cells} FROM {control} AS source WHERE {condition}"
+            " UNION ALL SELECT 'subtotal', {OLDEST_LOAN_ID}, {cells} FROM {control} AS source WHERE {condition}"
         );
     }
     query

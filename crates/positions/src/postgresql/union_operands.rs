@@ -98,6 +98,30 @@ impl UnionViews {
     }
 }
 
+/// Makes a division by zero NULL in the result of `pg_get_viewdef`, which has each operation in parentheses. A count or a
+/// sum can be zero only because an operand is empty.
+pub fn guard_divisions(text: &str) -> String {
+    let (mut guarded, mut end, mut is_divisor) = (String::new(), 0, vec![false]);
+    for token in TOKEN.find_iter(text) {
+        let separator = &text[end..token.start()];
+        guarded += separator;
+        if let (Some("/" | "%"), Some(last)) =
+            (separator.split_whitespace().last(), is_divisor.last_mut())
+        {
+            guarded += "NULLIF(";
+            *last = true;
+        }
+        match token.as_str() {
+            "(" => is_divisor.push(false),
+            ")" if is_divisor.pop() == Some(true) => guarded += ", '0')",
+            _ => {}
+        }
+        guarded += token.as_str();
+        end = token.end();
+    }
+    guarded + &text[end..]
+}
+
 /// Adds the set operators of `node` in the order of its text. `entries` is the range table of its query.
 fn collect_operators<'a>(node: &'a Node, entries: &'a [Node], operators: &mut Vec<&'a Node>) {
     let collect_field = |name, entries, operators: &mut _| {
@@ -173,6 +197,14 @@ fn list_operand_ranges(text: &str) -> Option<Vec<[Range<usize>; 2]>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_divisor_is_guarded() {
+        assert_eq!(
+            guard_divisions("((a[1] / (b % 2)) /\n CASE WHEN (c = ' / ') THEN 1 END) + 1"),
+            "((a[1] / NULLIF((b % NULLIF(2, '0')), '0')) /\n NULLIF(CASE WHEN (c = ' / ') THEN 1 END, '0')) + 1"
+        );
+    }
 
     #[test]
     fn operands_exclude_the_clauses_of_their_query() {

@@ -340,7 +340,7 @@ fn row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once() {
 fn index_whose_function_needs_a_search_path_causes_no_snapshot() {
     let server = start_logging_server();
     server.run_sql(
-        "DELETE FROM loans; CREATE FUNCTION get_zero() RETURNS int IMMUTABLE RETURN 0;
+        "TRUNCATE loans; CREATE FUNCTION get_zero() RETURNS int IMMUTABLE RETURN 0;
          CREATE FUNCTION shift_id(bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + get_zero(); END';
          CREATE INDEX ON loans (shift_id(id)); INSERT INTO loans VALUES (1, '200000001', 1, 1)",
     );

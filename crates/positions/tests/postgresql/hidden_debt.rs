@@ -441,3 +441,23 @@ fn followed_book_has_the_least_stored_as_of_of_its_loans_after_each_change() {
         assert_eq!(as_of.0.to_string(), server.run_sql(query), "{statement}");
     }
 }
+
+#[test]
+fn change_that_keeps_the_least_as_of_needs_no_search_for_it() {
+    let server = start_logging_server();
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD exported_at timestamptz DEFAULT now() - interval '1 hour'; {}",
+        derive_control("loans").replace("now()", "exported_at")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    let count_searches = || server.read_log().matches("SELECT 'as_of'").count();
+    let search_count = count_searches();
+    for id in 1..=3 {
+        server.run_sql(&format!(
+            "UPDATE loans SET balance = 400, payment = 9 WHERE id = {id}"
+        ));
+        source.assert_balance(DEBTOR, DEBT);
+    }
+    assert_eq!(count_searches(), search_count);
+}

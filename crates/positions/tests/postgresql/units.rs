@@ -438,6 +438,7 @@ fn union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit() {
         "(SELECT sum(balance) FROM united WHERE id = loans.id), payment FROM loans".into(),
         "balance, payment FROM (TABLE united EXCEPT TABLE cards) AS loans".into(),
         "balance, payment FROM (WITH RECURSIVE r AS (TABLE united UNION TABLE r) TABLE r) AS loans".into(),
+        "balance / (SELECT count(balance) FROM united WHERE id = loans.id) * (SELECT balance FROM united WHERE id = loans.id) / 400000, payment FROM loans".into(),
         // Draws and repayments.
         "sum(u.balance), loans.payment FROM loans JOIN (TABLE united UNION ALL SELECT id, '', -100, 0 FROM loans) u USING (id) GROUP BY id, 2, 4".into(),
     ] {
@@ -452,6 +453,33 @@ fn union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit() {
                     Err(error) => assert!(is_wrong && error.contains("may have another unit"), "{rows}: {error}"),
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn amounts_from_outside_a_joined_union_do_not_count_for_its_branches() {
+    let server = start_united_server(100);
+    let join =
+        "loans LEFT JOIN (TABLE cards UNION ALL SELECT * FROM loans WHERE id > 50) u USING (id)";
+    for balance in [
+        "coalesce(u.balance, loans.balance)",
+        "CASE WHEN id > 10 THEN loans.balance ELSE 0 END + coalesce(u.balance, 0)",
+    ] {
+        let rows =
+            format!("SELECT id, loans.borrower, {balance} AS balance, loans.payment FROM {join}");
+        for rows in [
+            rows.clone(),
+            format!("{rows} UNION ALL SELECT * FROM loans WHERE false"),
+        ] {
+            server.run_sql(&format!(
+                "DELETE FROM cards; {}",
+                define_views(&format!("({rows}) l"))
+            ));
+            let source = server.install_and_follow(MEANS);
+            source.assert_balance(APPLICANT, 0);
+            server.run_sql(ADD_CARDS);
+            source.assert_refused("the loans of public.loans#1 may have another unit");
         }
     }
 }
