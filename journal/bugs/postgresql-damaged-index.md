@@ -8,9 +8,11 @@ KW6, a known limit, from an independent model tester's list.
 
 **First fix.** Each read looked up a written `loan_id` in its table. That needed a complete index on `loan_id`, so it missed partial indexes and joined tables, and it had to be turned off beside [a former table](former-table-forces-snapshots.md).
 
-**Fix.** The trigger logs each written row's table and `ctid`. A read takes the row from that position, and looks it up by every B-tree or hash index that has all columns of a key, with the index's own predicate, operators and collations. A miss causes a snapshot, and the log names the index.
+**Fix.** The trigger logs each written row's table and `ctid`. A read takes the row from that position, and looks it up by every B-tree or hash index that has all columns or the expressions of a key, with the index's own predicate, operators and collations. A miss causes a snapshot, and the log names the index.
 That replaces the lookup of `loan_id`, the test of its plan, and the search for former tables. The position is a prefix of the logged key, since a new column would stop a subscriber that has the former table.
 An index with only some columns of a key is not checked: one on a branch office would read all its loans for each written row. Nor is one whose query the log's owner cannot run, as if its function needs the writer's `search_path`. In the first version that error made each write a reload, which an independent model tester also found, and showed for a domain over an enum too.
+
+An independent model tester showed such reads for an index on `left(id, 1)`, since any expression of a key's column counted at first: `index_on_a_part_of_a_key_is_not_searched`.
 
 **Tests.** `changes::loan_that_a_damaged_partial_index_lacks_counts_at_once` was the expected failure, and now also runs beside a primary key. `row_that_a_damaged_index_of_a_joined_table_lacks_counts_at_once` has five kinds of index, and correct rows that cause no snapshot.
 

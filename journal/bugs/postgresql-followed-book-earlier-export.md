@@ -26,4 +26,6 @@ The greatest changed `as_of` was no substitute: it refuses a bank that loads its
 
 A tester then showed that one update of that loan kept a bank of 4 million loans missing for 15 s: the query ordered ties by `loan_id`, which no index on `as_of` serves, and formatted every row. It now does neither, and an update that keeps the time needs no query: `change_that_keeps_the_least_as_of_needs_no_search_for_it`.
 
+That tester also dated an export 5 s ahead of the server. The agent took that for the server's clock, stopped following `as_of`, and accepted yesterday's export. A stored `as_of` now stays one, and a snapshot reads a future one twice to tell it from a clock: `export_that_is_dated_ahead_of_the_server_is_not_replaced_by_an_earlier_one`.
+
 **Cost.** Such a read takes a second round trip, and without an index on `as_of` a scan, as does each snapshot. A job that always updates the oldest loans next causes one for each of its transactions.

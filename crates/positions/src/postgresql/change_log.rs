@@ -249,20 +249,19 @@ impl<'a> ChangeLog<'a> {
         (functions, keyed_changes)
     }
 
-    /// Returns further rows of a `VALUES` list: for each key, the index of its table and the names of its columns.
-    fn format_key_columns(&self) -> String {
-        let rows = self
-            .tables
-            .iter()
-            .enumerate()
-            .flat_map(|(index, (_, keys))| {
-                keys.iter().map(move |key| {
-                    let names =
-                        Vec::from_iter(key.column_names.iter().map(|name| escape_literal(name)));
-                    format!(", ({index}, ARRAY[{}])", names.join(", "))
-                })
-            });
-        String::from_iter(BTreeSet::from_iter(rows))
+    /// Returns further rows of a `VALUES` list: a table's index, with the columns and with the expressions of each key.
+    fn format_key_terms(&self) -> String {
+        let mut rows = BTreeSet::new();
+        for (index, (_, keys)) in self.tables.iter().enumerate() {
+            for terms in keys
+                .iter()
+                .flat_map(|key| [&key.column_names, &key.expressions])
+            {
+                let terms = Vec::from_iter(terms.iter().map(|term| escape_literal(term)));
+                rows.insert(format!(", ({index}, ARRAY[{}])", terms.join(", ")));
+            }
+        }
+        String::from_iter(rows)
     }
 
     /// Returns the statements of the functions `open_branch` and `read_branches`.
@@ -347,7 +346,7 @@ impl<'a> ChangeLog<'a> {
                 ("table_names", &Vec::from_iter(table_names).join(", ")),
                 ("table_functions", &table_functions),
                 ("keyed_changes", &keyed_changes),
-                ("key_columns", &self.format_key_columns()),
+                ("key_terms", &self.format_key_terms()),
                 ("has_null_loan_id", &format_null_id_condition(layout)),
                 (
                     "query_for_each_loan",

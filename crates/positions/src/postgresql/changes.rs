@@ -287,7 +287,8 @@ impl Cursor {
         }
         if let Some(time) = changes.time {
             let expiry = time.build_expiry(changes.started_at, self.max_age)?;
-            self.expiry = time.has_stored_as_of().then_some(expiry);
+            // A stored `as_of` can be ahead of the server's clock.
+            self.expiry = (self.expiry.is_some() || time.has_stored_as_of()).then_some(expiry);
             self.oldest_loan_id.clone_from(&changes.oldest_loan_id);
         } else if let (Some(expiry), Some(as_of)) = (&mut self.expiry, changes.changed_as_of)
             && as_of <= expiry.as_of

@@ -14,6 +14,8 @@ use tokio_postgres::SimpleQueryRow;
 use super::{
     catalog::{Column, Relation},
     columns::{Columns, LoanColumns, UNITS_PER_CENT, format_row_sum, parse_cents, parse_units},
+    connection::Connection,
+    timing::SNAPSHOT_TIMEOUT,
     unusable_amounts::{UnitSums, UnusableAmounts},
 };
 use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
@@ -117,6 +119,24 @@ impl ControlQuery {
             relation_name: name.clone(),
             subtotal_cells: loan_id.map(|_| cells),
         })
+    }
+
+    /// Returns whether the `as_of` of `time` is stored, and if each loan has one, a loan with that `as_of`. Needs the
+    /// transaction that has read `time`.
+    pub async fn inspect_as_of(
+        &self,
+        connection: &Connection,
+        time: ControlTime,
+    ) -> Result<(bool, Option<String>)> {
+        if time.as_of == time.read_at {
+            return Ok((false, None));
+        }
+        // A source's clock can be ahead. Unlike `clock_timestamp()`, its time is the same in a later millisecond.
+        connection.query_row("SELECT pg_sleep(0.001)").await?;
+        let rows = (connection.run_statements(&self.as_of_text, SNAPSHOT_TIMEOUT)).await?;
+        let row = rows.first().context("control_relation has no rows")?;
+        let is_stored = time.has_stored_as_of() || self.parse_time(row)?.as_of == time.as_of;
+        Ok((is_stored, parse_oldest_loan_id(row)))
     }
 
     /// Parses a row of `text` or of `as_of_text`.

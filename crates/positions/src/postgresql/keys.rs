@@ -14,7 +14,7 @@ use super::{catalog::Dependency, definitions::Definitions, lineage::Lineage, ter
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Key {
     /// Of the changed row. Without `joins`, the only one is the `loan_id`.
-    expressions: Vec<String>,
+    pub expressions: Vec<String>,
     joins: Vec<Join>,
     /// Those that `expressions` read, quoted for SQL.
     #[serde(skip)]

@@ -21,7 +21,7 @@ use super::{
         Connection, DISABLE_TRANSACTION_TIMEOUT, READ_COMMITTED, SERVER_STATE_QUERY, ServerState,
         format_settings,
     },
-    control::{Expiry, format_milliseconds, parse_milliseconds, parse_oldest_loan_id},
+    control::{Expiry, format_milliseconds, parse_milliseconds},
     copy::copy_book,
     error::{QueryError, is_transient},
     health::{HealthyHost, HostList},
@@ -197,14 +197,15 @@ async fn read_snapshot(
         }
         result => result?,
     };
-    let mut oldest_loan_id = None;
-    if installation.is_some()
-        && control.time.has_stored_as_of()
-        && layout.control_query.subtotal_cells.is_some()
-    {
-        let rows = connection.run_statements(&layout.control_query.as_of_text, SNAPSHOT_TIMEOUT);
-        oldest_loan_id = rows.await?.first().and_then(parse_oldest_loan_id);
-    }
+    let (has_stored_as_of, oldest_loan_id) = match installation {
+        Some(_) => {
+            (layout
+                .control_query
+                .inspect_as_of(&connection, control.time))
+            .await?
+        }
+        None => Default::default(),
+    };
     // The lock does not cover a partition that was attached after it.
     let dependencies = layout.relation.list_dependencies(&connection).await?;
     ensure!(
@@ -270,7 +271,7 @@ async fn read_snapshot(
                 strategy,
                 unusable_amounts,
                 branch_means,
-                expiry: control.time.has_stored_as_of().then_some(expiry),
+                expiry: has_stored_as_of.then_some(expiry),
                 max_age: context.max_age,
                 newest_as_of: context.newest_as_of.clone(),
                 expected_means: context.expected_means,

@@ -352,6 +352,20 @@ fn index_whose_function_needs_a_search_path_causes_no_snapshot() {
     assert_eq!(count_snapshots(&server), snapshot_count);
 }
 
+#[test]
+fn index_on_a_part_of_a_key_is_not_searched() {
+    let server = Server::start();
+    server.run_sql("CREATE INDEX by_sign ON loans (sign(id))");
+    server.install_change_log(FOLLOW).unwrap();
+    let cursor = server.run_sql("SELECT pg_current_snapshot()");
+    server.run_sql(NEW_LOAN);
+    let scan_counts = server.run_sql(&format!(
+        "SET enable_seqscan = off; SELECT bulwark.find_damaged_index('{cursor}');
+         SELECT pg_stat_get_xact_numscans('loans_pkey'::regclass), pg_stat_get_xact_numscans('by_sign'::regclass)"
+    ));
+    assert_eq!(scan_counts, "1|0");
+}
+
 /// Returns a server with two entries of [`NEW_LOAN`], of which the index lacks that of 700.
 fn start_server_with_damaged_index() -> Server {
     let server = start_joined_server("(loan)");

@@ -461,3 +461,27 @@ fn change_that_keeps_the_least_as_of_needs_no_search_for_it() {
     }
     assert_eq!(count_searches(), search_count);
 }
+
+#[test]
+fn export_that_is_dated_ahead_of_the_server_is_not_replaced_by_an_earlier_one() {
+    let server = Server::start();
+    for is_in_snapshot in [false, true] {
+        server.reset_book();
+        server.run_sql(&format!(
+            "ALTER TABLE loans ADD exported_at timestamptz DEFAULT now() - interval '2 hours'; {}",
+            derive_control("loans").replace("now()", "exported_at")
+        ));
+        let load_export = |age: &str| {
+            server.run_sql(&format!(
+                "UPDATE loans SET exported_at = now() - interval '{age}'"
+            ))
+        };
+        load_export(if is_in_snapshot { "-50 s" } else { "2 hours" });
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        load_export("-50 s");
+        source.assert_balance(DEBTOR, DEBT);
+        load_export("1 hour");
+        source.assert_refused("give a correction a later as_of");
+    }
+}

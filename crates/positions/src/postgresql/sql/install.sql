@@ -79,13 +79,15 @@ BEGIN
     SELECT CASE key_number WHEN 0 THEN table_index ELSE -2 END, NULL FROM changes WHERE key_number IN (0, -1){keyed_changes};
 END $bulwark$;
 
--- An index that has all columns of one of its table's keys, and lacks a row that a transaction outside the snapshot $1 has
+-- An index that has all columns or all expressions of one of its table's keys, and lacks a row that a transaction outside the snapshot $1 has
 -- written. The row is read by its position, and then looked up. Through a damaged index it would look deleted.
 CREATE OR REPLACE FUNCTION {schema}.find_damaged_index(pg_snapshot) RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $bulwark$
 DECLARE
     checked record;
     is_damaged bool;
+    -- The server writes an expression with casts and parentheses of its own.
+    notation constant text := '::[a-z ]+|[() ]';
 BEGIN
     FOR checked IN
         SELECT indexrelid::regclass::text AS name, row_ids, format(
@@ -106,6 +108,7 @@ BEGIN
         LATERAL (
             SELECT count(expression) AS column_count, string_agg(format('%s AS value_%s', expression, number), ', ') AS definitions,
                 string_agg('value_' || number, ', ') AS names,
+                array_agg(regexp_replace(pg_get_indexdef(indexrelid, number + 1, false), notation, '', 'g')) AS indexed_terms,
                 string_agg(format('%s OPERATOR(%s.%s) "bulwark row".value_%s', expression, oprnamespace::regnamespace, oprname, number), ' AND ') AS conditions
             FROM generate_series(0, indnkeyatts - 1) AS number
             JOIN pg_opclass ON pg_opclass.oid = indclass[number] JOIN pg_am ON pg_am.oid = opcmethod
@@ -116,10 +119,9 @@ BEGIN
                 || coalesce(' COLLATE ' || nullif(indcollation[number], 0)::regcollation, '')) AS index_column (expression)
         ) AS index_columns
         WHERE column_count = indnkeyatts AND EXISTS (
-            SELECT FROM (VALUES (-1, '{}'::text[]){key_columns}) AS keys (table_index, column_names)
-            WHERE keys.table_index = written.table_index AND column_names <@ ARRAY(
-                SELECT quote_ident(attname) COLLATE "default" FROM pg_attribute WHERE attrelid = indrelid AND attnum > 0
-                    AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR strpos(indexprs, ':varattno ' || attnum || ' ') > 0)))
+            SELECT FROM (VALUES (-1, '{}'::text[]){key_terms}) AS keys (table_index, terms)
+            WHERE keys.table_index = written.table_index
+                AND ARRAY(SELECT regexp_replace(term, notation, '', 'g') FROM unnest(terms) AS term) <@ indexed_terms)
     LOOP
         BEGIN
             EXECUTE checked.query INTO is_damaged USING checked.row_ids;
