@@ -94,6 +94,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [PostgreSQL as banks run it](agent-postgresql.md), since replaced by [postgresql-mirror](postgresql-mirror.md)
 - [Leads in books and queries](leads-books.md)
 - [Leads on privacy](leads-privacy.md)
+- [Leads on holds at the limits](leads-holds.md)
 - [Third attempts at hidden debt (KW2, KW7 to KW9)](hidden-debt-third-attempts.md)
 - [Following only what is recognized](postgresql-recognized-objects.md)
 
