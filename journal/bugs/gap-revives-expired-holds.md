@@ -32,12 +32,18 @@ A model tester saw a hold count for 44 s too long after a stop. A review found t
 | Cause | Fix | Test |
 |---|---|---|
 | A claim did not store its arrival, so it was extended by any gap in the 60 s before its deadline | It stores its timeout | `hold_from_after_a_gap_ends_in_time` |
-| A running agent had measured the stop, and counted only 4 s of it | It counts all, also for a shard that has not answered since its start | `stop_of_a_shard_extends_no_hold_of_an_agent_that_runs`, on processes |
+| A running agent had measured the stop, and counted only 4 s of it | It counts all once the shard reports the gap | `stop_of_a_shard_extends_no_hold_of_an_agent_that_runs`, on processes |
 | The recorder still found holds late by a 2 s stop of every process | The file has the host's boot ID and uptime, as the query budget's has, so a restart without a reboot is measured | `stop_of_every_process_extends_a_hold_only_if_the_agents_host_reboots` |
 | Counted time was only in the files, so their loss revived holds at any later time | The agents write the parts of a gap that they have measured to the shards' register | `time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` |
 
-The limit of 4 s made every hold late after every stop, in order to prevent a revival that takes the loss of all files. A test that asserted that lateness, and one of the limit itself, are replaced.
-Without it, the merge could close a short step within a long extrapolation, and end holds early. It now closes only as much as the agent has measured beyond the shard: `a_long_extrapolation_closes_a_stop_and_no_step`.
+Those fixes caused two wrong approvals, which model testers found:
+
+| Regression | Repair | Test |
+|---|---|---|
+| An agent also counted a stop while it lasted. A shard whose clocks had stepped back resumed at its former time, and an expired hold could be funded. | A silent shard's time again advances by at most 4 s | `hold_counts_through_a_stop_of_its_shard_which_an_agent_that_starts_meanwhile_measures` |
+| An agent spent its measured time on the earliest gap, which was a step, and its sibling on the stop | A gap closes only as far as the other gaps cannot explain the measured time | `a_measured_stop_closes_no_other_gap` |
+
+**So a hold does not expire while its shard is silent**, and ends when that shard answers. Ending it earlier needs a counted time that never goes back, also at an agent without its file.
 
 **Open.** A hold still counts again if no file has its expiry when its shard returns. An independent model review confirms that no process can then tell the gap from a step of the clocks, in which the hold must count. Another shard's
 clock is no evidence: after a step of its own, it is ahead by an unknown time. Storing the clock ahead of time would cover a crash, and end holds early. A stop of the shard with a reboot of all agents' hosts extends a hold for the same reason.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bulwark_types::{expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::claim::Claim;
+use crate::{claim::Claim, timing::MAX_EXTRAPOLATION_MS};
 
 /// A reading of the host's monotonic clock. Readings of one boot are comparable across processes.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ impl ClockReading {
 
     fn build_clock(&self) -> ExpiryClock {
         ExpiryClock {
-            time: self.extrapolated_time,
+            time: (self.extrapolated_time).min(self.clock.time.add_ms(MAX_EXTRAPOLATION_MS)),
             ..self.clock.clone()
         }
     }

@@ -73,21 +73,23 @@ impl ExpiryClock {
     /// Closes the parts of the gaps that `previous`, an earlier clock of this shard, has counted as elapsed, so that no
     /// expiry is undone. The caller's monotonic clock has advanced `previous` to `extrapolated_time`.
     pub fn merge_previous(&mut self, previous: &Self, extrapolated_time: Timestamp) {
-        // What the shard has measured meanwhile must not count twice. The rest closes the earliest gaps, which delay the
-        // fewest holds.
-        let mut surplus_ms =
-            extrapolated_time.get_ms_since(self.get_time_since(previous.time).max(previous.time));
-        let mut counted_until = previous.time;
-        for &(start, end) in self.gaps.iter().filter(|gap| gap.1 > previous.time) {
-            let start = start.max(previous.time);
-            let length_ms = end.get_ms_since(start).min(surplus_ms);
-            counted_until = start.add_ms(length_ms);
-            surplus_ms -= length_ms;
-            if surplus_ms == 0 {
-                break;
-            }
-        }
-        let uncounted = [&previous.gaps[..], &[(counted_until, self.time)]].concat();
+        // What the shard has measured meanwhile must not count twice.
+        let measured_ms = self
+            .get_time_since(previous.time)
+            .get_ms_since(previous.time);
+        let surplus_ms = extrapolated_time.get_ms_since(previous.time.add_ms(measured_ms));
+        // Any of the new gaps can be a step, so each has elapsed only as far as the others cannot explain the surplus.
+        let unexplained_ms =
+            (self.time.get_ms_since(previous.time)).saturating_sub(measured_ms + surplus_ms);
+        let remainders = (self.gaps.iter()).map(|gap| {
+            (
+                gap.0
+                    .max(previous.time)
+                    .max(gap.1.subtract_ms(unexplained_ms)),
+                gap.1,
+            )
+        });
+        let uncounted = Vec::from_iter(previous.gaps.iter().copied().chain(remainders));
         self.gaps = (self.gaps.iter())
             .flat_map(|gap| {
                 (uncounted.iter()).map(|other| (gap.0.max(other.0), gap.1.min(other.1)))
@@ -187,6 +189,25 @@ mod tests {
                 Timestamp(extrapolated_ms),
             );
             assert_eq!(clock.get_time_since(Timestamp(0)), Timestamp(expected_ms));
+        }
+    }
+
+    #[test]
+    fn a_measured_stop_closes_no_other_gap() {
+        for (extrapolated_ms, expected_gaps) in [
+            (45_000, &[(10_000, 130_000), (140_000, 165_000)][..]),
+            (160_000, &[(125_000, 130_000), (160_000, 165_000)]),
+            (165_000, &[]),
+        ] {
+            let mut clock = ExpiryClock::new(Timestamp(10_000));
+            add_interval(&mut clock, 130_000, 140_000);
+            add_interval(&mut clock, 165_000, 165_000);
+            clock.merge_previous(
+                &ExpiryClock::new(Timestamp(1000)),
+                Timestamp(extrapolated_ms),
+            );
+            let gaps = Vec::from_iter(clock.gaps.iter().map(|gap| (gap.0.0, gap.1.0)));
+            assert_eq!(gaps, expected_gaps);
         }
     }
 

@@ -68,18 +68,17 @@ fn agent_that_was_down_gets_the_counted_time_from_its_sibling() {
 }
 
 #[test]
-fn hold_ends_in_time_during_a_stop_of_its_shard_at_an_agent_that_starts_meanwhile() {
+fn hold_counts_through_a_stop_of_its_shard_which_an_agent_that_starts_meanwhile_measures() {
     run_world(0, 1, 2, async |world| {
         place_hold(world).await;
         world.set_shard_down(0, true);
         world.unknown_clock.set(Some((0, ShardId(0))));
         let stopped_at = world.get_time();
         world.restart_agent(0);
-        sleep_ms(TTL_MS - 1000).await;
+        sleep_ms(2 * TTL_MS).await;
         let process = world.get_process(0);
         assert_eq!(process.count_cents(1).await, Some(700));
-        sleep_ms(2000).await;
-        assert_expired(&process, 1).await;
+        assert_eq!(process.fund_hold(None, None).await, Err(HoldError::Overdue));
         report_gap(world, 0, stopped_at);
         world.set_shard_down(0, false);
         world.unknown_clock.set(None);
@@ -221,5 +220,19 @@ fn smaller_renewal_is_funded_while_a_gap_extends_the_first_claim() {
         assert_eq!(process.count_cents(0).await, Some(700));
         sleep_ms(TTL_MS).await;
         assert_eq!(process.count_cents(0).await, Some(500));
+    })
+}
+
+#[test]
+#[should_panic(expected = "HOLD4: a hold outlasts its time to live")]
+fn hold_ends_in_time_while_its_shard_is_stopped() {
+    run_world(0, 1, 2, async |world| {
+        place_hold(world).await;
+        world.set_shard_down(0, true);
+        world.unknown_clock.set(Some((0, ShardId(0))));
+        sleep_ms(2 * TTL_MS).await;
+        let cents = world.get_process(0).count_cents(1).await.unwrap();
+        assert_ne!(cents, 700, "HOLD4: a hold outlasts its time to live");
+        assert_eq!(cents, 0);
     })
 }
