@@ -23,3 +23,10 @@ It ignored the pause, as another model tester found.
 **Tests.** `pause_reaches_a_sibling_that_was_stopped`, which was an expected failure. Its pause is now 15 s, since it could not have waited for 300 s. `pause_delays_only_an_agent_with_the_same_url`.
 
 **Cost.** Up to 15 bytes in each claim. The pause is in the leader's memory, so a new leader knows it only from a running agent.
+
+## A pause of the former URL
+
+Another model tester changed `callback_url` at one agent after the other. The former endpoint's 410 reached the restarted agent as a hold without a URL, which it saved and reported as the new endpoint's pause.
+A pause now names its URL, and an agent with another one ignores it. So siblings that reach one endpoint by two URLs no longer share a pause.
+
+**Test.** `pause_applies_only_to_the_url_that_has_asked_for_it`, which was not run without the fix.

@@ -1,6 +1,6 @@
 //! Records until when callbacks must not be attempted.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::OnceLock, time::Duration};
 
 use bulwark_messages::{agent_api::CallbackHold, ledger_api::CallbackId};
 use bulwark_types::ids::ShardId;
@@ -9,6 +9,8 @@ use tokio::{sync::watch, time::Instant};
 
 #[derive(Default)]
 pub struct CallbackHolds {
+    /// Of this agent's `callback_url`, if it has one.
+    pub url_hash: OnceLock<u64>,
     pause_end: watch::Sender<Option<Instant>>,
     reservation_ends: Mutex<BTreeMap<(ShardId, CallbackId), Instant>>,
     cancellations: watch::Sender<()>,
@@ -16,6 +18,12 @@ pub struct CallbackHolds {
 
 impl CallbackHolds {
     pub fn record_hold(&self, hold: &CallbackHold) {
+        if hold
+            .url_hash
+            .is_some_and(|hash| self.url_hash.get() != Some(&hash))
+        {
+            return;
+        }
         let now = Instant::now();
         let end = now + Duration::from_millis(hold.duration_ms.into());
         if let Some((shard, callbacks)) = &hold.callbacks {
@@ -53,5 +61,23 @@ impl CallbackHolds {
         now: Instant,
     ) -> Option<Instant> {
         (self.reservation_ends.lock().get(&(shard, id)).copied()).filter(|&end| end > now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_applies_only_to_the_url_that_has_asked_for_it() {
+        let holds = CallbackHolds::default();
+        holds.url_hash.set(1).unwrap();
+        for (url_hash, is_paused) in [(2, false), (1, true)] {
+            holds.record_hold(&CallbackHold {
+                url_hash: Some(url_hash),
+                ..CallbackHold::new(Duration::from_secs(300), None)
+            });
+            assert_eq!(holds.get_pause_end(Instant::now()).is_some(), is_paused);
+        }
     }
 }

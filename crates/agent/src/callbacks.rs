@@ -51,10 +51,7 @@ enum Event {
 
 /// Delivers the callbacks of `shard` whenever no other agent of the bank does, until the shutdown.
 pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) {
-    let (lease, shutdown) = (
-        Lease::new(agent, shard, webhook.hash_url()),
-        &agent.shutdown,
-    );
+    let (lease, shutdown) = (Lease::new(agent, shard), &agent.shutdown);
     while (shutdown.run_until_cancelled(lease.wait_for_grant()).await).is_some() {
         let mut dispatcher = Dispatcher::new(agent, shard, webhook, &lease);
         tokio::select! {

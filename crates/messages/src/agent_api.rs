@@ -27,6 +27,8 @@ pub struct CallbackHold {
     pub duration_ms: u32,
     /// The callbacks that the stopping sender still delivers, or `None` if the endpoint has paused all.
     pub callbacks: Option<(ShardId, Vec<CallbackId>)>,
+    /// If set, the hold applies only to agents whose `callback_url` has this hash.
+    pub url_hash: Option<u64>,
 }
 
 impl CallbackHold {
@@ -39,6 +41,7 @@ impl CallbackHold {
                 .try_into()
                 .unwrap_or(u32::MAX),
             callbacks,
+            url_hash: None,
         }
     }
 }

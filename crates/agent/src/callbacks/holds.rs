@@ -11,9 +11,12 @@ use crate::agent::Agent;
 
 const SIBLING_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Keeps every agent of the bank from starting an attempt for `duration`.
+/// Keeps every agent of the bank with this one's `callback_url` from starting an attempt for `duration`.
 pub async fn pause_callbacks(agent: &Agent, duration: Duration) {
-    let hold = CallbackHold::new(duration, None);
+    let hold = CallbackHold {
+        url_hash: agent.callback_holds.url_hash.get().copied(),
+        ..CallbackHold::new(duration, None)
+    };
     agent.callback_holds.record_hold(&hold);
     send_hold(agent, hold).await;
 }

@@ -36,16 +36,14 @@ struct Attempts {
 pub struct Lease<'a> {
     agent: &'a Agent,
     shard: &'a Shard,
-    url_hash: u64,
     attempts: watch::Sender<Attempts>,
 }
 
 impl<'a> Lease<'a> {
-    pub fn new(agent: &'a Agent, shard: &'a Shard, url_hash: u64) -> Self {
+    pub fn new(agent: &'a Agent, shard: &'a Shard) -> Self {
         Self {
             agent,
             shard,
-            url_hash,
             attempts: watch::Sender::default(),
         }
     }
@@ -119,7 +117,7 @@ impl<'a> Lease<'a> {
             is_delivering,
             is_able,
             wait_ms: if is_delivering { 0 } else { STANDBY_WAIT_MS },
-            url_hash: self.url_hash,
+            url_hash: (self.agent.callback_holds.url_hash.get().copied()).unwrap_or_default(),
             pause_ms: CallbackHold::new(pause_end - now, None).duration_ms,
         }
     }

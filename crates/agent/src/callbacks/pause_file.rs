@@ -37,7 +37,7 @@ pub fn restore_pause(
     url: &str,
 ) -> impl Future<Output = ()> + use<> {
     let path = data_directory.join("callback-pause.json");
-    let url_hash = xxh3_64(url.as_bytes());
+    let url_hash = *holds.url_hash.get_or_init(|| xxh3_64(url.as_bytes()));
     if let Some(duration) = read_pause(&path, url_hash) {
         holds.record_hold(&CallbackHold::new(duration, None));
     }

@@ -85,11 +85,6 @@ impl Webhook {
         }))
     }
 
-    /// Returns a value that differs between endpoints.
-    pub fn hash_url(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.url.to_string().as_bytes())
-    }
-
     /// Posts `document` once, and starts any pause that the endpoint asks for. Succeeds only on a 2xx status.
     pub async fn post_document(&self, agent: &Agent, document: &JobDocument) -> anyhow::Result<()> {
         let body = serde_json::to_vec(document)?;
