@@ -28,3 +28,7 @@ and `job_that_reaches_agents_with_different_templates_costs_one_unit`, which was
 
 **Still open.** Beside such a similar ID, concurrent jobs at siblings on two revisions exceed the budget: `concurrent_jobs_beside_a_similar_id_share_one_budget` is expected to fail.
 The same holds, by reading, for charges of 28eb9ef9 and those that a sibling got by a scan of the index, which have no listed key.
+
+**A regression that stays.** An independent model tester fenced `b-12`, and the fenced agent refused the first check of `b-102` while its sibling was down. Release 28eb9ef9 granted it.
+A fence could name both keys and its schemes, and use the reduced key only under other schemes. That halves the budgets at which the filter saturates and the whole bank is missing, unless the stored filter grows, so it was not built.
+The fix is kept, since checks beyond the budget are worse. `fence_covers_no_other_borrower_with_the_same_reduced_key` is expected to fail.

@@ -992,3 +992,21 @@ fn agent_has_the_whole_budget_while_its_sibling_and_a_shard_are_down() {
     let count = bank.exhaust_budget(0, 1);
     assert!(count == 3, "KD20: an unused budget has {count} units");
 }
+
+/// See `journal/bugs/changed-budget-key-voids-fence.md`.
+#[test]
+#[should_panic(expected = "fence-refuses-similar-id: the unused budget is refused")]
+fn fence_covers_no_other_borrower_with_the_same_reduced_key() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_revised_budget(1, 1), 3);
+    bank.agents[1].journal = None;
+    bank.restart_agent(0);
+    bank.settle();
+    let mut query = build_revised_query(1, 1);
+    query.keys.key = build_key(7);
+    assert!(
+        bank.request_contribution(0, query),
+        "fence-refuses-similar-id: the unused budget is refused"
+    );
+}
