@@ -101,7 +101,7 @@ The repairs above hid these causes, which traces of single runs showed.
 | Late checks on full ledger links | [The allowance for generation](bugs/full-ledger-links-expire-checks.md) | It ends with a queue at the leader |
 | A dead bank cost 2% | [Leases all at once, and a queue counted twice](bugs/resumed-batches-delay-each-other.md) | Nothing is lost on seed 1 |
 | A 429 took 1.85 s | A row with too little time for a batch stayed queued until 1.1 s before its cut-off | It is refused once it has waited 45% of its time. That replaces a second rule for an overload of 3 s. |
-| An overload with two agents was noticed after 2.8 s, and jobs were late | The delay that shows a queue could exceed the target's upper bound | It is 70% of the bounded target |
+| An overload with two agents was noticed after 2.8 s, and jobs were late | The delay that shows a queue could exceed the target's upper bound | It is 70% of the bounded target. Without the slowest bank's part in that bound, a cold start beside a slow bank lost up to 8% on five of ten new seeds. |
 | Unequal rates of two bursts, and refusals of a medium bank | Rows that left a full link together looked like growth, and doubled the target | No growth counts within 3 s of a shared queue |
 | A slow bank cost an overloaded shard a third of its rate (KD13) | The flights that started before its allowance had no room for it, and lowered the rate | They lower nothing |
 | A new leader refused 2% | The stall had lowered the throughput that it inherited | A stall's time does not count |

@@ -29,5 +29,11 @@ That left up to 18 of about 385 checks late in runs in which the followers also 
 Commits took 400 ms, the leader handed over three times, and each new leader started rows with 450 ms left, since they had not waited in *its* queue.
 That allowance now ends while there is a queue at the leader, a row's wait counts from its arrival at the agent, and batches are smaller while commits wait behind them.
 
+Three of the next six runs still had late checks, two of them traced to a handover. The first commits of a cold link are slow too, so a queue of 300 ms could pass for none, and rows that left it together looked like growth.
+The new leader had no delay yet, so it took each gap of 400 ms for a stall, learned no queue, and tripled its window. Now what commits wait beyond 100 ms is taken from the allowance, no growth counts while they wait,
+and a new leader compares gaps with the latency that it has inherited. Six of six runs then had all of 388 to 403 checks on time, at a load average of 130.
+
+**Open.** The test keeps its mark until it has passed twenty times in a row.
+
 **Tests.** That one keeps its workload, seed and limits. `a_load_that_fills_any_replicas_link_changes_no_leader` failed without the test of the links, and also without the longer timeouts. `a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow` has the other side.
 The first cause above has `a_redirect_after_the_move_to_the_next_leader_leaves_the_outcome_known`.

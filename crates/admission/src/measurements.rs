@@ -118,7 +118,7 @@ impl Measurements {
     fn record_progress(&mut self, now: Timestamp) {
         let silence_ms = now.get_ms_since(mem::replace(&mut self.progress_time, now)) as f64;
         let missing_row_count = silence_ms * self.window.get_rate() / self.row_block_count as f64;
-        if silence_ms > MIN_STALL_MS.max(MARGIN_FACTOR * self.window.get_delay_ms())
+        if silence_ms > MIN_STALL_MS.max(MARGIN_FACTOR * self.window.get_usual_ms())
             && (self.window.get_conditions().shared_queue_ms == 0.0
                 || silence_ms > GROWTH_FACTOR * self.window.compute_target_ms())
             && (missing_row_count > MIN_STALL_ROW_COUNT || self.window.get_rate() == 0.0)
@@ -165,7 +165,7 @@ impl Measurements {
 
     /// Takes the new results of `groups` into account.
     pub fn update_window(&mut self, groups: &[GroupSupply], is_steady: bool, now: Timestamp) {
-        (self.window).advance_time(self.measure_conditions(groups, is_steady), now);
+        (self.window).advance_time(self.measure_conditions(groups, is_steady, now), now);
         if groups.iter().all(|supply| {
             supply.leased_row_count == 0
                 && Some(&supply.rate.total_block_count)
@@ -225,7 +225,12 @@ impl Measurements {
         }
     }
 
-    fn measure_conditions(&self, groups: &[GroupSupply], is_steady: bool) -> Conditions {
+    fn measure_conditions(
+        &self,
+        groups: &[GroupSupply],
+        is_steady: bool,
+        now: Timestamp,
+    ) -> Conditions {
         // A timeout that even an empty window would miss limits nothing.
         let min_timeout_ms = self.window.delay.get_min_ms() + self.slowest_bank.get_recent_ms();
         let timeout_ms = (self.shortest_timeout.map(|(timeout_ms, _)| timeout_ms))
@@ -245,6 +250,8 @@ impl Measurements {
         let disk_ms = (base_commit_ms - MARGIN_FACTOR * majority_ms).max(0.0);
         let commit_queue_ms =
             self.commit.delay.get_recent_ms() - GROWTH_FACTOR * base_commit_ms - SHARED_QUEUE_MS;
+        // A flight passes the leader's link three times. What it waits there is not allowed again at the groups.
+        let link_ms = 3.0 * (self.commit.delay.get_recent_ms() - SHARED_QUEUE_MS).max(0.0);
         let [vote_ms, commit_ms] = [&self.majority, &self.commit].map(Baseline::get_confirmed_ms);
         Conditions {
             base_ms: compute_round_trips_ms(vote_ms, commit_ms)
@@ -253,11 +260,14 @@ impl Measurements {
             bank_ms: (MARGIN_FACTOR * self.slowest_bank.get_recent_ms())
                 .min(BANK_QUEUE_FACTOR * queue_ms),
             disk_ms: (FSYNC_COUNT * disk_ms).min(MARGIN_FACTOR * MAX_TARGET_MS),
-            generation_ms: GROWTH_FACTOR * queue_ms * (shortfall / SHORT_STOCK_FRACTION).min(1.0),
+            generation_ms: (GROWTH_FACTOR * queue_ms * (shortfall / SHORT_STOCK_FRACTION).min(1.0)
+                - link_ms)
+                .max(0.0),
             is_steady,
             shared_queue_ms: (majority_ms - self.compute_max_majority_ms(SHARED_QUEUE_MS))
                 .max(commit_queue_ms)
                 .max(0.0),
+            has_commit_queue: self.has_commit_queue(now),
             round_trips_ms: compute_round_trips_ms(
                 self.majority.get_min_ms(),
                 self.commit.get_min_ms(),

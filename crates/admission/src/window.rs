@@ -57,6 +57,8 @@ pub struct Conditions {
     /// For how long most banks' votes wait in a queue, or 0, and the most that a flight takes without it.
     pub shared_queue_ms: f64,
     pub round_trips_ms: f64,
+    /// Whether commits wait in a queue too short to count as such, as on a link that is about to be full.
+    pub has_commit_queue: bool,
 }
 
 /// Rates are in blocks per millisecond.
@@ -185,6 +187,7 @@ impl Window {
         let has_shared_queue = conditions.shared_queue_ms > 0.0;
         // The rows behind a shared queue end in bursts, which look like a higher rate.
         let is_growing = !has_shared_queue
+            && !conditions.has_commit_queue
             && (self.shared_queue_end == Timestamp::default()
                 || self.shared_queue_end.add_ms(MEMORY_MS as u64) <= now)
             && flight
@@ -291,7 +294,7 @@ impl Window {
             + queue_ms
             + generation_ms
             + f64::from(self.conditions.is_steady) * self.conditions.disk_ms)
-            .min(self.compute_max_target_ms())
+            .min(self.compute_max_target_ms() + self.conditions.bank_ms)
     }
 
     fn compute_max_target_ms(&self) -> f64 {
@@ -317,6 +320,14 @@ impl Window {
     /// Returns the mean delay of the recent flights, or 0 before the first.
     pub fn get_delay_ms(&self) -> f64 {
         self.sample.delay_ms
+    }
+
+    /// The same, but before the first flight it is the latency that a former leader or a stall has left.
+    pub fn get_usual_ms(&self) -> f64 {
+        match self.sample_weight == 0.0 {
+            true => self.latency_ms,
+            false => self.sample.delay_ms,
+        }
     }
 
     pub fn get_conditions(&self) -> &Conditions {
