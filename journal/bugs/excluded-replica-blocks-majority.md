@@ -26,3 +26,6 @@ The fixed part has `two_replicas_may_stop_once_a_returning_one_reports_no_lag` a
 `an_excluded_replica_completes_a_majority` shows the open part, and is expected to fail.
 
 **Cost.** A returning replica is ready a probe later.
+
+**Review of KH1 and KH2**, by a model that had not written the rules. Both follow from tolerating two rolled-back disks. Four replicas that restart without the fifth cannot exclude that it and two of them held a write, unless it was excluded. So either KH2 waits for it, or KH1 does not count it.
+A running leader could count E for as long as its memory lasts, but a crash ends that without notice. The founders' case is the same: two of three disks could have been rolled back. Neither holds for a replica that still runs, so [a hung disk no longer causes an exclusion](hung-disk-is-never-excluded.md).

@@ -1,18 +1,21 @@
-# A replica with a hung disk was never excluded
+# A replica with a hung disk blocked the restarts of others
 
 STALL4. Found by an independent model tester.
 
 **Symptom.** One follower's fsyncs blocked. After two others restarted, four healthy replicas served nothing.
 
-**Cause.** The leader counted a replica as present while it answered probes. That replica refused the probes of new boots, since it could not store their incarnations.
+**Cause.** That replica refused the probes of new boots, since it could not store their incarnations. It answered the leader's, and so was not excluded.
 
-**Fix.** Each message says whether the sender's log write has exceeded the disk timeout of 2 s, after which it already refused entries. Such a peer is absent, and the usual exclusion follows:
-only if it is the only absent one, and after a commit without it. The end of the write makes it present, so a slow disk that completes its writes keeps its vote.
-The leader does not judge by the matched index, since a follower in a long snapshot transfer acknowledges nothing, and an exclusion would end its transfer.
+**First fix, replaced.** The leader excluded a replica whose write had taken over 2 s. A second independent model tester showed the cost: if two others crashed before its readmission, the shard [waited for one of them](excluded-replica-blocks-majority.md), where 28eb9ef9 served once the disk returned.
+Two restarts in the first 3.5 s also still waited for the disk.
 
-**Tests.** `a_replica_with_a_hung_disk_is_excluded_and_four_resume_without_it`, `a_replica_with_a_slow_disk_is_not_excluded`. The first failed without the fix.
+**Fix.** The replica's memory has all that a poll needs. It answers every probe within a heartbeat interval, and says whether it has stored the prober's incarnation. A poll counts an answer without that only beside three with it, so the replica learns the incarnation again at its next boot.
+[The proof](../../docs/internals/replication.md#proof) has that step. The exclusion of a hung disk and its field in each message are deleted. The replica acknowledges nothing, does not campaign and is not ready, as before.
 
-**Cost.** One byte in each peer message. The exclusion comes 3.5 s after the write began; two restarts before that still wait for the disk.
+**Tests.** `four_replicas_restart_beside_one_with_a_hung_disk` replaces the test that required the exclusion. It also restarts the leader, up to four replicas, and at once.
+`a_replica_whose_disk_has_hung_completes_a_majority_afterwards` is the regression, and `a_recovery_needs_three_peers_that_store_its_incarnation` the condition.
 
-A second independent model tester showed a further cost. A stall of over 3.5 s now excludes a replica, so if two others crash before its readmission, the shard [waits for one of them](excluded-replica-blocks-majority.md). 28eb9ef9 served in that case.
-The fix stays: it replaces an outage after one hung disk and two planned restarts with one that needs three overlapping faults.
+**Cost.** If the hung replica is stopped, its exclusion takes the usual 2 s, and two restarts within that time wait for it.
+
+With the new timing, seed 15 of `random_absences_keep_every_invariant` filled a disk during a replica's boot. The start failed, as it must, and the simulator took that for a violation. It now treats it like a running replica's stop on a full disk.
+A variant that answered probes without any wait gave a second election in one run of `a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow`. Its cause was not traced.

@@ -74,6 +74,7 @@ impl<S: StateMachine> Archive<S> {
                 disk: disk.clone().into(),
                 write_queue,
                 current: loaded.snapshot.into(),
+                open_file: Default::default(),
             }),
             snapshot_due_at: Instant::now(),
             config,

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Identity;
 use crate::shared::Shared;
-use crate::storage::encode_snapshot;
 use crate::types::{Entry, LogId, measure_entry};
 
 /// The size of a part of a snapshot, and that at which a page takes no further entry.
@@ -57,10 +56,21 @@ pub enum ArchiveRefusal {
 }
 
 /// The caller leads, and has completed a linearizable read since it received `request`.
-pub(crate) fn read_page(
+pub(crate) async fn read_page(
     shared: &Shared,
     request: &ArchiveRequest,
 ) -> Result<ArchivePage, ArchiveRefusal> {
+    Ok(ArchivePage(match read_entries(shared, request)? {
+        Some(content) => content,
+        None => read_snapshot(shared, request).await,
+    }))
+}
+
+/// Returns `None` if the log no longer has the archive's next entry.
+fn read_entries(
+    shared: &Shared,
+    request: &ArchiveRequest,
+) -> Result<Option<PageContent>, ArchiveRefusal> {
     if request.identity != shared.config.identity {
         return Err(ArchiveRefusal::OtherIdentity(shared.config.identity));
     }
@@ -79,25 +89,25 @@ pub(crate) fn read_page(
         };
         let entries = Vec::from_iter(log.select_range(start..end).take_while(has_room).cloned());
         let is_last = (entries.last()).is_none_or(|entry| entry.log_id.index + 1 == end);
-        return Ok(ArchivePage(PageContent::Entries { entries, is_last }));
+        return Ok(Some(PageContent::Entries { entries, is_last }));
     }
-    drop(log);
-    let snapshot = shared.snapshots.current.lock().clone();
-    let Some((log_id, snapshot)) =
-        snapshot.and_then(|snapshot| Some((snapshot.applied.last_log_id?, snapshot)))
-    else {
+    Ok(None)
+}
+
+async fn read_snapshot(shared: &Shared, request: &ArchiveRequest) -> PageContent {
+    let Some((log_id, file)) = shared.snapshots.open_snapshot_file(&shared.tasks).await else {
         let (entries, is_last) = (Vec::new(), false);
-        return Ok(ArchivePage(PageContent::Entries { entries, is_last }));
+        return PageContent::Entries { entries, is_last };
     };
-    let file = encode_snapshot(&snapshot);
     let start = (request.partial_snapshot)
         .filter(|&(id, offset)| id == log_id && offset < file.len() as u64)
         .map_or(0, |(_, offset)| offset as usize);
     let end = file.len().min(start + MAX_PAGE_BYTES);
-    Ok(ArchivePage(PageContent::Snapshot {
+    (shared.snapshots.open_file.lock()).take_if(|_| end == file.len());
+    PageContent::Snapshot {
         log_id,
         offset: start as u64,
         data: file.slice(start..end),
         is_last: end == file.len(),
-    }))
+    }
 }

@@ -161,7 +161,7 @@ impl<R: Send + 'static> Replica<R> {
         request: &ArchiveRequest,
     ) -> Result<Result<ArchivePage, ArchiveRefusal>, NotLeader> {
         self.wait_for_linearizable_read().await?;
-        Ok(read_page(&self.0.shared, request))
+        Ok(read_page(&self.0.shared, request).await)
     }
 
     /// Returns current ledger time in milliseconds since the Unix epoch. It is `None` unless the
@@ -439,6 +439,7 @@ fn start_storage(
             disk: disk.clone().into(),
             write_queue: write_queue.clone(),
             current: loaded.snapshot.into(),
+            open_file: Default::default(),
         },
         write_queue,
         applied_index: Default::default(),

@@ -48,16 +48,14 @@ pub(crate) struct RecoveryState {
 pub(crate) struct PeerState {
     /// Why the peer cannot share this replica's log.
     pub fence: Option<Fence>,
-    /// Whether it refuses entries until a write to its log ends.
-    pub is_disk_stalled: bool,
     /// The replicas that answer its probes.
     pub reachable_mask: u8,
 }
 
 impl PeerState {
-    /// Returns whether the peer could acknowledge the entries of a leader that reaches it.
+    /// Returns whether the peer can share the log of a leader that reaches it.
     pub fn accepts_entries(self) -> bool {
-        self.fence.is_none() && !self.is_disk_stalled
+        self.fence.is_none()
     }
 }
 

@@ -80,8 +80,6 @@ pub(super) struct Trailer {
     pub incarnations: Vec<u64>,
     /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].
     pub is_diverged: bool,
-    /// A write to the sender's log has exceeded the disk timeout, so it refuses entries.
-    pub is_disk_stalled: bool,
     /// The replicas that answer the sender's probes.
     pub reachable_mask: u8,
     /// See [`crate::latency::Latencies::queueing_delay`].
@@ -131,6 +129,8 @@ pub(crate) struct Report {
     pub is_recovered: bool,
     /// Its storage is not known to have lost anything.
     pub is_intact: bool,
+    /// The prober's incarnation is on its disk, so its later boots count no process that the prober has superseded.
+    pub has_stored_prober: bool,
     pub(super) health: Health,
 }
 

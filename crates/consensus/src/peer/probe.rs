@@ -35,6 +35,7 @@ pub(crate) fn build_report(shared: &Shared) -> Report {
         has_floor,
         is_recovered,
         is_intact: recovery.is_intact,
+        has_stored_prober: false,
         health,
     }
 }

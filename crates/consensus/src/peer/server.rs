@@ -79,16 +79,10 @@ impl Server {
                 is_recovered,
                 is_relayed,
             } => {
-                // No later boot of this replica may count a process that the sender has superseded.
-                let index = usize::from(from_index);
-                let is_stored =
-                    |stored: &Vec<u64>| stored.get(index) >= trailer.incarnations.get(index);
-                let mut stored = self.shared.stored_incarnations.subscribe();
-                let limit = self.shared.config.get_disk_timeout();
-                if timeout(limit, stored.wait_for(is_stored)).await.is_err() {
-                    return self.encode_response::<()>(Err(Refusal::DiskStalled));
-                }
-                let report = self.handle_probe(from_index, boot_id, is_recovered, is_relayed);
+                let has_stored_prober =
+                    self.wait_for_stored_incarnation(from_index, &trailer).await;
+                let mut report = self.handle_probe(from_index, boot_id, is_recovered, is_relayed);
+                report.has_stored_prober = has_stored_prober;
                 self.encode_response(Ok(report))
             }
             Request::Append(request) => {
@@ -118,6 +112,19 @@ impl Server {
             }
             Request::Padding(_) => self.encode_response(Ok(())),
         }
+    }
+
+    /// Returns whether the sender's incarnation is on the disk. The wait saves it a round, and ends well before its timeout.
+    async fn wait_for_stored_incarnation(
+        &self,
+        from_index: ReplicaIndex,
+        trailer: &Trailer,
+    ) -> bool {
+        let index = usize::from(from_index);
+        let is_stored = |stored: &Vec<u64>| stored.get(index) >= trailer.incarnations.get(index);
+        let mut stored = self.shared.stored_incarnations.subscribe();
+        let limit = self.shared.config.get_heartbeat_interval();
+        timeout(limit, stored.wait_for(is_stored)).await.is_ok()
     }
 
     fn record_divergence<T>(&self, reply: Result<T, Refusal>) -> Result<T, Refusal> {

@@ -16,6 +16,12 @@ pub(super) struct Floor {
 /// that was known before the round began.
 pub(super) fn compute_floor(config: &Config, own: &Report, peers: &[Report]) -> Option<Floor> {
     let majority = config.get_majority();
+    // A peer with a hung disk forgets this incarnation at its next boot, whose poll must then include one that has stored it.
+    let mut peers = peers.to_vec();
+    if peers.iter().filter(|peer| peer.has_stored_prober).count() < majority {
+        peers.retain(|peer| peer.has_stored_prober);
+    }
+    let peers = &peers[..];
     let reports = || peers.iter().chain([own]);
     let intact_count = reports().filter(|report| report.is_intact).count();
     let log_id = peers.iter().filter_map(|report| report.last_log_id).max();

@@ -23,7 +23,7 @@ pub use load::{SET_ASIDE_PREFIX, is_log_segment};
 pub(crate) use log::Log;
 pub use offline::{StoredLog, read_stored_log, start_epoch};
 pub(crate) use segment::Record;
-pub(crate) use snapshot::{SnapshotStore, decode_snapshot, encode_snapshot};
+pub(crate) use snapshot::{SnapshotStore, decode_snapshot};
 pub(crate) use writer::{LogWriter, WriteQueue};
 
 /// An empty file that exists if the storage was initialized or has completed a recovery. Creating

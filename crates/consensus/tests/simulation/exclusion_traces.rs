@@ -16,7 +16,7 @@ use crate::world::{ALL, World, simulate};
 
 /// The documented time in which an absent replica is excluded.
 const EXCLUSION_MS: u64 = 2000;
-/// The documented duration of a write after which a replica counts as absent.
+/// The documented duration of a write after which a replica refuses entries.
 const DISK_TIMEOUT_MS: u64 = 2000;
 
 fn get_excluded_index(world: &World, index: ReplicaIndex) -> Option<ReplicaIndex> {
@@ -81,22 +81,59 @@ fn four_replicas_resume_after_any_restart() {
     }
 }
 
+/// The stalled replica answers the polls from its memory.
 #[test]
-fn a_replica_with_a_hung_disk_is_excluded_and_four_resume_without_it() {
-    for seed in 0..6 {
+fn four_replicas_restart_beside_one_with_a_hung_disk() {
+    for seed in 0..18 {
         simulate(seed, |world| async move {
-            let (leader, [e, a, b, _]) = world.converge_shard().await;
+            let (leader, [e, a, b, c]) = world.converge_shard().await;
             stall_disk(&world, e);
             world.write_until_acknowledged().await;
-            sleep_ms(DISK_TIMEOUT_MS + EXCLUSION_MS).await;
-            assert_eq!(get_excluded_index(&world, leader), Some(e));
-            world.restart_replica(a);
-            world.restart_replica(b);
-            let have_recovered = || world.is_recovered(a) && world.is_recovered(b);
-            world.wait_until("both recover", have_recovered).await;
+            sleep_ms([0, DISK_TIMEOUT_MS + EXCLUSION_MS][seed as usize % 2]).await;
+            let restarted = &[a, b, leader, c][..2 + seed as usize % 3];
+            (restarted.iter()).for_each(|&index| world.restart_replica(index));
+            let have_recovered = || restarted.iter().all(|&index| world.is_recovered(index));
+            world.wait_until("they recover", have_recovered).await;
             world.write_until_acknowledged().await;
         });
     }
+}
+
+#[test]
+fn a_replica_whose_disk_has_hung_completes_a_majority_afterwards() {
+    const STALL_MS: u64 = 60_000;
+    for seed in 0..6 {
+        simulate(seed, |world| async move {
+            let (leader, [e, a, b, _]) = world.converge_shard().await;
+            let set_latency = |latency_ms| {
+                std::mem::replace(
+                    &mut world.get_disk(e).state.lock().max_latency_ms,
+                    latency_ms,
+                )
+            };
+            let former_latency_ms = set_latency(STALL_MS);
+            world.write_until_acknowledged().await;
+            sleep_ms(DISK_TIMEOUT_MS + EXCLUSION_MS).await;
+            world.crash_replica(a);
+            world.crash_replica([b, leader][seed as usize % 2]);
+            set_latency(former_latency_ms);
+            sleep_ms(STALL_MS).await;
+            world.write_until_acknowledged().await;
+        });
+    }
+}
+
+/// Two peers that forget an incarnation could both count the superseded process after their restart.
+#[test]
+fn a_recovery_needs_three_peers_that_store_its_incarnation() {
+    simulate(0, |world| async move {
+        let (_, [first, second, restarted, _]) = world.converge_shard().await;
+        stall_disk(&world, first);
+        stall_disk(&world, second);
+        world.restart_replica(restarted);
+        sleep_ms(10_000).await;
+        assert!(!world.is_recovered(restarted));
+    });
 }
 
 #[test]

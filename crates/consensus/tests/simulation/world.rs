@@ -1,11 +1,12 @@
 //! Five simulated machines, and the faults that a scenario can inflict on them.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bulwark_consensus::{
-    Clock, Config, Environment, EpochStart, Replica, ReplicaIndex, Role, Status, StoredIdentity,
-    read_stored_log, start_epoch,
+    Clock, Config, Environment, EpochStart, Replica, ReplicaIndex, Role, StartError, Status,
+    StoredIdentity, read_stored_log, start_epoch,
 };
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
@@ -194,7 +195,15 @@ impl World {
             network,
             Machine(self.clone(), process_index),
         );
-        async { start.await.expect("the replica starts") }
+        async {
+            match start.await {
+                // Like a running replica, it stays down until `crash_replica` frees the space.
+                Err(StartError::Storage(error)) if error.kind() == ErrorKind::StorageFull => {
+                    std::future::pending().await
+                }
+                result => result.expect("the replica starts"),
+            }
+        }
     }
 
     /// Cuts the power of replica `index`.
