@@ -155,6 +155,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [A recovery is declared](declared-recovery.md)
 - [A continuous archive](continuous-archive.md)
 - [Leads on backups, callbacks and statements](leads-ledger-and-callbacks.md)
+- [Leads in the ledger of 28eb9ef9](leads-ledger.md)
 - [Leads in replication and the terminal store](leads-replication.md)
 - [Deadlines and expiries need two clocks](expiry-clock.md)
 - [No ballot is used twice](unique-ballots.md)

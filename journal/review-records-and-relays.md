@@ -33,7 +33,7 @@ A relayed request passes the same check of roles as a direct one, and only agent
 
 | Finding | Fix | Test |
 |---|---|---|
-| The leader compared revisions only at a request's start. A long poll through an outdated follower was answered up to 65 s after its key was revoked. A direct one loses its connection. | It compares them again before it answers | `relayed_poll_gets_no_result_after_a_revision`, with the planted bug `answer-revoked-relay` |
+| The leader compared revisions only at a request's start. A long poll through an outdated follower was answered up to 65 s after its key was revoked. A direct one loses its connection. | It compares them again before it answers | `relayed_poll_gets_no_result_after_a_revocation`, with the planted bug `answer-revoked-relay` |
 | All relayed calls between two replicas share 16,384 slots, and one bank could take them with long polls. Through the leader it could also fill the links on which the leader calls a bank that it cannot reach, which would then be missing. | 2,048 calls for each client, and a leader relays none | `one_client_fills_no_link_between_replicas` |
 | No relay helps if the followers cannot connect to the leader | [A faster handover](bugs/unreachable-leader-expires-jobs.md) | There |
 

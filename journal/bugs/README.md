@@ -560,9 +560,11 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A snapshot with a future `as_of` superseded its correction](future-snapshot-supersedes-correction.md)
 - [A saved check ends incomplete if its group restarts while a bank is down](group-restart-during-bank-outage.md)
 - [After all connections had been dropped, a starved agent machine did not recover](handshake-storm-sustains-itself.md)
-- [A replica with a hung disk was never excluded](hung-disk-is-never-excluded.md)
+- [A replica with a hung disk blocked the restarts of others](hung-disk-is-never-excluded.md)
 - [An idle shard took its idle time for a job's delay](idle-time-counts-as-delay.md)
 - [An interrupted catch-up forgot a key](interrupted-catch-up-forgets-a-key.md)
+- [A recovery that lost nothing cut a bank's budgets to a fixed share](lossless-recovery-cuts-budgets.md)
+- [The leader encoded its whole snapshot for each page of an archive](archive-page-encodes-snapshot.md)
 - [A live job that a recovery keeps expires if it had its budget's last unit](kept-job-is-charged-as-new-query.md)
 - [Hung disk reads at the leader stopped the shard (HANG9)](leader-with-stalled-reads.md)
 - [A leader that could commit nothing kept leading](leader-without-commits-keeps-leading.md)

@@ -11,3 +11,6 @@
 **Test.** `a_backup_from_before_a_restore_of_an_early_release_is_refused`, on constructed logs. No pinned release has such a restore. It was not run without the fix.
 
 **Cost.** The restored backup and its ancestors can no longer be used. A cluster that 28eb9ef9 has adopted has the check only after a second adoption.
+
+**Review**, by a model that had not written the fix. A backup of the abandoned branch was taken before the restore, so it lacks that restore's ID, and `describe_copy` refuses it for `inspect`, `consent` and `restore` alike.
+That is complete if the adoption has read a log of the present branch. No argument that a fix is impossible remains.

@@ -9,3 +9,6 @@ An acknowledgement that waited for the archive would make it a sixth copy, which
 What could be improved was: a survivor [keeps its copy](restarted-survivor-overwritten.md), a [worker reports the loss too](rollback-gives-success-and-expiry.md), which the announced time then covers, and [a backup with the lost jobs](rolled-back-backup-not-abandoned.md) is recognized without any report.
 
 **Tests.** `recoveries_among_random_changes_lose_only_what_they_announce` and `a_loss_by_three_rolled_back_disks_shows_to_a_witness_and_a_survivor`.
+
+**Review**, by a model that had written none of this. Both arguments hold. In KL2 no process has the job: an agent stores no request, and a worker has none after a restart. The operators have consented to the announced loss.
+Refusing the lost keys would need those keys, and refusing all older keys would stop every desk's retries. In KL3, the review found two cases in which a running worker's evidence was dropped. [Both are fixed](rollback-gives-success-and-expiry.md).

@@ -10,4 +10,8 @@
 
 **Test.** `job_that_a_recovery_keeps_exceeds_the_limit_once_for_each_attempt` and `race_with_two_recovery_ids_grants_a_later_attempt_at_most_once`, both seen to fail without the fix. The tester's script passes. The end of `same_row_costs_another_unit_after_each_recovery` asserted the refusal, and now asserts the bound.
 
-**What remains.** A job whose group released it unopened keeps its attempt number. After a recovery a contributor cannot tell that from the replay of a lost lease, so it needs a new unit within the limit. This follows from the code, and was not run.
+**Second fix.** A job whose group released it unopened kept its attempt number, which a contributor cannot tell from the replay of a lost lease. A job whose last lease is from a former epoch now takes the next attempt, whether the release came before or after the recovery.
+Test: `job_that_a_recovery_keeps_takes_a_later_attempt_after_an_unopened_release`. It costs the job one of its three attempts. It was not run on processes.
+
+**What remains.** The attempt still repeats if it is the third, or if contributors had already voted for the next one under the former recovery ID, which the log does not show. Granting that repeat would raise the burst above three units for each job.
+Always skipping to the third attempt would avoid the second case, and leave every kept job one lease. Both follow from the code, and were not run.

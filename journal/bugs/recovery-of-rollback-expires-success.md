@@ -11,4 +11,4 @@ Without a running witness, the two histories give the same files and messages, s
 
 **Test.** `a_default_recovery_from_rolled_back_disks_gives_no_second_result`. The tester saw its script fail; this test was not run without the fix.
 
-**Cost.** A recovery from intact logs keeps the live jobs only if all three founders pass the option. LEDGER10's script and tests now pass it.
+**Cost.** Without the option, a bank keeps its live jobs only if [all its agents have run throughout](intact-recovery-loses-live-jobs.md), which a later fix added.

@@ -15,3 +15,13 @@ The survivor's log then equals that of a leader that crashed before it sent its 
 and reaches only a majority, which the survivor need not be in. `a_restarted_survivor_of_a_rollback_keeps_its_last_entry` is an expected failure.
 
 **Cost.** None.
+
+**Review of the limit**, by a model that had not written it. It holds: the survivor's disk and the leader's messages are the same as after a leader's crash, and fencing in both would cost a replica at most failovers. Three ways around it were examined on paper.
+
+| Option | Why not |
+|---|---|
+| The leader tells the survivor which entry a witness has reported | A lying bank could then fence each replica that has an uncommitted entry. With workers' reports alone it is safe, but helps only if a worker has seen one of those last entries, and the survivor starts after the report. |
+| Store the commit index lazily | The next entry already does, within 100 ms. Any delay leaves the same window. |
+| Keep a copy of every truncated entry | No recovery could start from it, since the snapshot and the terminal store move on. It would keep jobs beyond their retention. |
+
+The simulator's `--retention` now has such a rollback, and finds the fixed part with `tests/mutations/overwrite-restarted-survivor.patch`.

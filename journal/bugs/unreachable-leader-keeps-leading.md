@@ -20,10 +20,15 @@ If an unrelated client that was down at the handover returns, the limit applies 
 **Tests.** `leadership_moves_to_the_replica_that_agents_and_workers_reach` and `leadership_moves_to_a_replica_that_every_client_reaches`. The latter replaces a
 test that demanded ten handovers in a row for one client, each within 3 s, which is the abuse that the interval prevents. It demands two handovers in one cut, each within 15 s.
 
-**Since [relays](../outages.md),** the following gives 503 only while no follower has the leader's revision.
+**Fourth fix (KH11).** A second cut within 10 minutes left the client to the [relays](../outages.md), which failed in two cases. Neither was run on processes.
 
-**Open.** If a leader's cut heals, it is elected again, and a second cut follows within 10 minutes, its cut-off clients get 503 for the rest of that interval.
-`leadership_moves_after_every_new_cut_of_one_client` has the replaced test's ten rounds, and is expected to fail.
+| Case | Fix | Test |
+|---|---|---|
+| No follower had the leader's revision. That also prevented the handover, so it needed no second cut. | The leader compares the keys that the follower accepts from this client with its own, instead of the revisions | `follower_relays_a_clients_request_unless_it_accepts_a_revoked_key` |
+| The follower could not connect to the leader either | The 10 minutes apply only to a follower that has called the leader in the last 2.5 s. No client can change that. | `leadership_moves_after_every_new_cut_of_one_client` |
+
+The second test was an expected failure in which every follower could relay, so no client lacked service, and its ten handovers were the abuse that the interval prevents. It now cuts that follower too.
+A client whose former key only the leader has revoked still gets no relay from an outdated follower.
 
 **Cost.** Sixteen small calls a second at the leader, with a new request of wire version 5. An earlier release refuses it, and is then no successor.
 

@@ -63,8 +63,9 @@ pub enum LedgerCommand {
         accept_data_loss: bool,
         /// States that this replica's disk has not returned to earlier contents, such as a VM snapshot.
         ///
-        /// If all three founders state it, and their logs are undamaged, the live jobs are kept. If
-        /// it is false, a job can get a second result.
+        /// Three undamaged logs keep the live jobs of each bank whose agents have all kept running. If
+        /// all three founders state this, they keep those of the other banks too. If it is false, a
+        /// job can get a second result.
         #[arg(long)]
         not_rolled_back: bool,
         /// Confirms the loss of all jobs of this removed shard, whose import the backup lacks. It can be repeated.
@@ -296,7 +297,8 @@ pub fn run_ledger_command(command: LedgerCommand) -> Result<()> {
                 "{RECOVERY_RISK}\nTo proceed, add --accept-data-loss."
             );
             let details = ConsentDetails {
-                has_intact_log: not_rolled_back,
+                has_intact_log: true,
+                is_not_rolled_back: not_rolled_back,
                 abandoned_shards: abandoned_shards.into_iter().map(ShardId).collect(),
             };
             replica.write_consent(&backup, &output, details)

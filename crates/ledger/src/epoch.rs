@@ -366,10 +366,11 @@ impl ShardEpochs<'_> {
     pub async fn start_epoch(self, disk: &dyn Disk) -> Result<(), EpochError> {
         self.record.verify_recovery(self.shard, self.topology)?;
         let identity = self.build_identity(self.get_epoch());
+        let recovery = self.record.find_recovery(self.shard, identity.epoch);
         let command = Command::StartEpoch {
             recovery_id: identity.recovery_id,
-            keeps_live_jobs: (self.record.find_recovery(self.shard, identity.epoch))
-                .is_some_and(Recovery::keeps_live_jobs),
+            keeps_live_jobs: recovery.is_some_and(Recovery::keeps_live_jobs),
+            needs_witnesses: recovery.is_some_and(Recovery::needs_witnesses),
         };
         let last_kept_index = find_last_kept_index(&read_log(disk).await?)?;
         bulwark_consensus::start_epoch(

@@ -50,8 +50,8 @@ pub(crate) enum PeerRequest {
     /// Passes an encoded `LedgerRequest` on. Answered with `LeaderResponse`.
     ServeClient {
         client: NodeId,
-        /// The revision of the topology under which the caller has authenticated `client`.
-        revision: u64,
+        /// The TLS keys that the caller accepts from `client`.
+        key_digests: Vec<bulwark_types::ids::Digest>,
         request: Bytes,
     },
 }

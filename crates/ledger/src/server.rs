@@ -278,7 +278,7 @@ async fn dispatch_request(
     caller: NodeId,
     request: LedgerRequest,
 ) -> LedgerResponse {
-    let is_large_report = matches!(&request, LedgerRequest::Group(GroupRequest::Report(report))
+    let is_large_report = matches!(&request, LedgerRequest::WitnessedGroup(_, GroupRequest::Report(report))
     if report.batches.completions.len() >= MIN_OFFLOADED_COMPLETION_COUNT);
     if is_large_report && let Ok(_permit) = OFFLOAD_PERMITS.try_acquire() {
         let handle = move || Handle::current().block_on(ledger.handle_request(caller, request));
@@ -293,8 +293,7 @@ async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
     let request = wire::decode(&incoming.payload);
     drop(incoming.payload);
     let response = match request {
-        Ok(request) => ledger
-            .add_committed_entry(dispatch_request(ledger.clone(), incoming.from, request).await),
+        Ok(request) => dispatch_request(ledger, incoming.from, request).await,
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
     incoming.responder.respond(wire::encode(&response));

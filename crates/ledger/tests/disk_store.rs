@@ -143,6 +143,26 @@ async fn file_count_does_not_grow_with_the_number_of_snapshots() {
 }
 
 #[tokio::test]
+async fn disk_space_does_not_grow_under_retention() {
+    const SNAPSHOT_ENTRY_COUNT: u64 = 2000;
+    let directory = TempDir::new().unwrap();
+    let (store, mut sizes) = (open_store(&directory), Vec::new());
+    for round in 0..64_u64 {
+        let start = round * SNAPSHOT_ENTRY_COUNT;
+        let first_sequence = start.saturating_sub(2 * SNAPSHOT_ENTRY_COUNT);
+        persist_range(&store, start..start + SNAPSHOT_ENTRY_COUNT, first_sequence).await;
+        let lengths = list_tables(&directory)
+            .flat_map(fs::metadata)
+            .map(|table| table.len());
+        sizes.push(lengths.sum::<u64>());
+    }
+    // The size falls about every 20 rounds, when a compaction has split off the oldest entries.
+    let [first_peak, last_peak] =
+        [&sizes[..32], &sizes[32..]].map(|half| *half.iter().max().unwrap());
+    assert!(last_peak < first_peak * 3 / 2, "{sizes:?}");
+}
+
+#[tokio::test]
 async fn lost_manifest_is_detected() {
     for path in [
         "version",

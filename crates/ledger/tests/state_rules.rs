@@ -777,10 +777,14 @@ impl Scenario {
 
     /// Applies the entry that a restore appends, to a decoded snapshot. Returns its terminal entries.
     fn start_epoch(&mut self) -> Vec<TerminalEntry> {
-        self.apply_epoch_start(false)
+        self.apply_epoch_start(false, false)
     }
 
-    fn apply_epoch_start(&mut self, keeps_live_jobs: bool) -> Vec<TerminalEntry> {
+    fn apply_epoch_start(
+        &mut self,
+        keeps_live_jobs: bool,
+        needs_witnesses: bool,
+    ) -> Vec<TerminalEntry> {
         self.0.state = LedgerState::decode(&self.0.state.encode()).expect("a snapshot decodes");
         (self.0.commit_lag, self.0.is_new_term) = (u64::MAX, true);
         (self.0).append_entry(
@@ -788,6 +792,7 @@ impl Scenario {
             &[Command::StartEpoch {
                 recovery_id: 7,
                 keeps_live_jobs,
+                needs_witnesses,
             }],
         );
         (self.0.commit_lag, self.0.is_new_term) = (0, true);
@@ -1037,7 +1042,7 @@ fn an_epoch_from_intact_logs_keeps_each_job_until_its_bank_names_a_lost_entry() 
         }
         scenario.complete_lease(&lease);
         let mut entries = vec![scenario.decide_job(1)];
-        entries.extend(scenario.apply_epoch_start(true));
+        entries.extend(scenario.apply_epoch_start(true, false));
         scenario.append_tick(60_000);
         entries.extend(scenario.list_terminal_entries());
         scenario.submit_job(102, 3000);
@@ -1069,6 +1074,58 @@ fn an_epoch_from_intact_logs_keeps_each_job_until_its_bank_names_a_lost_entry() 
                 [0, 2, 1, 1, 2]
             }
         );
+    }
+}
+
+/// One job has an uncertified decision, and one is decided in the new epoch.
+#[test]
+fn kept_jobs_that_need_witnesses_are_lost_unless_the_first_resolution_confirms_them() {
+    let build_resolution = |is_witnessed| Command::ResolveKeptJobs {
+        bank: BANK,
+        is_witnessed,
+    };
+    let next_epoch = Command::StartEpoch {
+        recovery_id: 8,
+        keeps_live_jobs: true,
+        needs_witnesses: false,
+    };
+    for (commands, expected_count) in [
+        (
+            vec![
+                build_resolution(true),
+                build_resolution(false),
+                Command::Seal,
+            ],
+            0,
+        ),
+        (vec![build_resolution(false), build_resolution(true)], 2),
+        (vec![Command::Seal], 2),
+        (vec![next_epoch], 2),
+    ] {
+        let (mut scenario, lease) = Scenario::start_lease(3000);
+        scenario.turn_on_version(6);
+        scenario.submit_job(100, 3000);
+        let admitted_at = scenario.0.now;
+        scenario.complete_lease(&lease);
+        let mut entries = vec![scenario.decide_job(1)];
+        assert_eq!(scenario.apply_epoch_start(true, true), []);
+        entries.push(scenario.decide_job(60_000));
+        scenario.append_tick(1);
+        scenario.0.state = LedgerState::decode(&scenario.0.state.encode()).unwrap();
+        assert_eq!(
+            scenario.0.state.get_required_witness_start(BANK),
+            Some(admitted_at)
+        );
+        assert_eq!(scenario.0.state.get_required_witness_start(BankId(1)), None);
+
+        scenario.0.append_entry(1, &commands);
+        let state = &scenario.0.state;
+        let lost_count = entries.iter().filter(|entry| state.is_lost(entry)).count() as u64;
+        assert_eq!(
+            (lost_count, state.count_callbacks()),
+            (expected_count, 2 - expected_count)
+        );
+        assert_eq!(state.get_required_witness_start(BANK), None);
     }
 }
 

@@ -51,9 +51,8 @@ pub enum LedgerRequest {
     /// A request of an agent to the leader, which first logs the named record or a successor of it.
     /// Answered with [`LedgerResponse::RecordMismatch`] if it has neither.
     Bank(RecordId, BankRequest),
-    /// Like `Bank`, with the newest entry that the agent has seen of each epoch, in order. Answered with
-    /// [`LedgerResponse::Witnessed`] or [`LedgerResponse::EntryLost`].
-    Witnessed(Vec<CommittedEntry>, RecordId, BankRequest),
+    /// Like `Bank`, with what the agent has seen. Answered with [`LedgerResponse::Witnessed`] or [`LedgerResponse::EntryLost`].
+    Witnessed(SeenEntries, RecordId, BankRequest),
     /// Answered by any replica with [`LedgerResponse::Record`].
     ExchangeRecords(RecordOffer),
     /// A request of a worker to the leader.
@@ -80,6 +79,17 @@ pub enum LedgerRequest {
         /// How long the caller waits for the response.
         timeout_ms: u32,
     },
+    /// Like `Group`, with the newest entry that the worker has seen. Answered with [`LedgerResponse::WitnessedGroup`].
+    WitnessedGroup(Option<CommittedEntry>, GroupRequest),
+}
+
+/// What an agent knows of a shard's log.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct SeenEntries {
+    /// The newest committed entry of each epoch, in order.
+    pub newest_entries: Vec<CommittedEntry>,
+    /// For how long the process has had those in memory. Earlier ones are from a file, which can be lost or outdated.
+    pub uptime_ms: u64,
 }
 
 /// How much of a retired shard its heir has imported.

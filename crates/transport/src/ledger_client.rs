@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_messages::ledger_api::{
-    BankRequest, CommittedEntry, LeaderHint, LedgerRequest, LedgerResponse,
+    BankRequest, CommittedEntry, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
+    SeenEntries,
 };
 use bulwark_types::{
     REPLICA_COUNT,
@@ -74,6 +75,9 @@ struct LeaderTracker {
     relays: Mutex<[Option<u8>; REPLICA_COUNT]>,
     /// The newest entry that a response has named of each epoch, in order.
     seen_entries: watch::Sender<Vec<CommittedEntry>>,
+    started_at: Instant,
+    /// Changes when a replica stops answering.
+    replica_failures: watch::Sender<()>,
 }
 
 impl LeaderTracker {
@@ -127,24 +131,35 @@ impl LeaderTracker {
         }
     }
 
+    fn get_newest_entry(&self) -> Option<CommittedEntry> {
+        self.seen_entries.borrow().last().copied()
+    }
+
+    /// Waits until a replica fails while this client has a newer entry than `named_entry`. That replica can return
+    /// without the entry, and one that has never had it can then lead at once.
+    async fn wait_for_unnamed_entry(&self, named_entry: Option<CommittedEntry>) {
+        let mut failures = self.replica_failures.subscribe();
+        while failures.changed().await.is_ok() && self.get_newest_entry() == named_entry {}
+    }
+
     async fn watch_replica(self: Arc<Self>, replica: u8) {
-        let mut known_term = 0;
+        let (node, mut known_term, mut has_failed) = (self.get_replica_node(replica), 0, false);
         loop {
+            let seen_entry = self.get_newest_entry();
             let request = wire::encode(&LedgerRequest::WatchLeader {
                 known_term,
                 wait_ms: WATCH_WAIT_MS,
-                seen_entry: self.seen_entries.borrow().last().copied(),
+                seen_entry,
             });
             let not_before = sleep(WATCH_RETRY_INTERVAL);
-            let result = self
-                .network
-                .call(
-                    self.get_replica_node(replica),
-                    Channel::Ledger,
-                    request,
-                    WATCH_TIMEOUT,
-                )
-                .await;
+            let result = tokio::select! {
+                biased;
+                result = self.network.call(node, Channel::Ledger, request, WATCH_TIMEOUT) => result,
+                () = self.wait_for_unnamed_entry(seen_entry) => continue,
+            };
+            if !std::mem::replace(&mut has_failed, result.is_err()) && has_failed {
+                self.replica_failures.send_replace(());
+            }
             let previous_term = known_term;
             known_term = match result.map(|bytes| wire::decode(&bytes)) {
                 Ok(Ok(LedgerResponse::Leader(Some(hint)))) => {
@@ -196,6 +211,8 @@ impl LedgerClient {
             relays: Mutex::default(),
             seen_entries: watch::Sender::default(),
             leader: watch::Sender::new(None),
+            started_at: Instant::now(),
+            replica_failures: watch::Sender::default(),
         });
         let mut tasks: JoinSet<()> = (0..REPLICA_COUNT as u8)
             .map(|replica| tracker.clone().watch_replica(replica))
@@ -244,7 +261,10 @@ impl LedgerClient {
     }
 
     fn build_bank_request(&self, request: BankRequest) -> LedgerRequest {
-        let seen = self.tracker.seen_entries.borrow().clone();
+        let seen = SeenEntries {
+            newest_entries: self.tracker.seen_entries.borrow().clone(),
+            uptime_ms: self.tracker.started_at.elapsed().as_millis() as u64,
+        };
         LedgerRequest::Witnessed(seen, self.tracker.network.get_records().get_id(), request)
     }
 
@@ -255,6 +275,20 @@ impl LedgerClient {
         timeout: Duration,
     ) -> Result<LedgerReply, LedgerError> {
         let build_payload = || wire::encode(&self.build_bank_request(request.clone()));
+        self.repeat_request(build_payload, Instant::now() + timeout)
+            .await
+    }
+
+    /// Like [`Self::request`]. The leader first checks that it has the newest entry that this worker has seen.
+    pub async fn request_as_worker(
+        &self,
+        request: GroupRequest,
+        timeout: Duration,
+    ) -> Result<LedgerReply, LedgerError> {
+        let build_payload = || {
+            let seen_entry = self.tracker.get_newest_entry();
+            wire::encode(&LedgerRequest::WitnessedGroup(seen_entry, request.clone()))
+        };
         self.repeat_request(build_payload, Instant::now() + timeout)
             .await
     }

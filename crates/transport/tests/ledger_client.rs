@@ -25,6 +25,9 @@ const RELAY_INDEX: u8 = 3;
 struct Replica {
     leader: watch::Sender<LeaderHint>,
     requests: mpsc::UnboundedReceiver<Responder>,
+    /// The entry that the last waiting `WatchLeader` has named.
+    named_entry: watch::Receiver<Option<CommittedEntry>>,
+    task: JoinHandle<()>,
 }
 
 impl Replica {
@@ -37,7 +40,8 @@ impl Replica {
             replica: 0,
         });
         let (sender, requests) = mpsc::unbounded_channel();
-        tokio::spawn(async move {
+        let (entry_sender, named_entry) = watch::channel(None);
+        let task = tokio::spawn(async move {
             let _network = network;
             while let Some(incoming) = inbox.recv().await {
                 let request = match wire::decode(&incoming.payload).unwrap() {
@@ -57,10 +61,18 @@ impl Replica {
                     incoming.responder.respond(response);
                     continue;
                 }
-                let LedgerRequest::WatchLeader { known_term, .. } = request else {
+                let LedgerRequest::WatchLeader {
+                    known_term,
+                    seen_entry,
+                    ..
+                } = request
+                else {
                     sender.send(incoming.responder).ok();
                     continue;
                 };
+                if known_term > 0 {
+                    entry_sender.send_replace(seen_entry);
+                }
                 let mut leader = leader_receiver.clone();
                 tokio::spawn(async move {
                     if let Ok(hint) = leader.wait_for(|hint| hint.term > known_term).await {
@@ -71,7 +83,12 @@ impl Replica {
                 });
             }
         });
-        Self { leader, requests }
+        Self {
+            leader,
+            requests,
+            named_entry,
+            task,
+        }
     }
 
     async fn answer_request(&mut self, response: LedgerResponse) {
@@ -257,6 +274,37 @@ async fn no_answer_of_an_ended_epoch_is_returned() {
     assert!(
         tokio::join!(request, new_leader.answer_request(DONE))
             .0
+            .is_ok()
+    );
+}
+
+#[tokio::test]
+async fn the_failure_of_a_replica_makes_the_client_name_its_newest_entry_to_the_others() {
+    let cluster = build_network();
+    let mut replicas = [0, 1, 2, 3, 4].map(|index| Replica::start(&cluster, index));
+    let (network, _inbox) = cluster.start_node(parse_node("worker:0:0"));
+    let client = LedgerClient::new(network, ShardId(0));
+    for replica in &mut replicas {
+        replica.named_entry.changed().await.unwrap();
+    }
+    let position = LogPosition {
+        epoch: 0,
+        term: 1,
+        index: 5,
+    };
+    let entry = CommittedEntry {
+        position,
+        time: Timestamp(5),
+    };
+    client.record_seen_entry(entry);
+    replicas[0].task.abort();
+    // An unanswered poll is otherwise repeated after 12 s.
+    let renewal = replicas[1]
+        .named_entry
+        .wait_for(|named| *named == Some(entry));
+    assert!(
+        tokio::time::timeout(Duration::from_secs(10), renewal)
+            .await
             .is_ok()
     );
 }

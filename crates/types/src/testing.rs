@@ -189,13 +189,23 @@ pub fn derive_tls_key(replica: ReplicaId) -> Vec<u8> {
     pair.to_pkcs8v1().expect("an encodable key").as_ref().into()
 }
 
+/// Returns the `tls_key_digest` that a topology has for `key`, which is in PKCS #8.
+pub fn compute_tls_key_digest(key: &[u8]) -> crate::ids::Digest {
+    let pair = Ed25519KeyPair::from_pkcs8(key).expect("a valid key");
+    compute_sha256(
+        pair.public_key()
+            .as_der()
+            .expect("an encodable key")
+            .as_ref(),
+    )
+}
+
 /// Lists the key of [`derive_tls_key`] for each replica in `topology`.
 pub fn pin_replica_keys(topology: &mut Topology) {
     for (&shard, endpoints) in &mut topology.shards {
         for (replica, endpoint) in (0..).zip(endpoints) {
-            let pair = Ed25519KeyPair::from_pkcs8(&derive_tls_key(ReplicaId { shard, replica }));
-            let key_info = pair.expect("a valid key").public_key().as_der();
-            endpoint.tls_key_digest = compute_sha256(key_info.expect("an encodable key").as_ref());
+            endpoint.tls_key_digest =
+                compute_tls_key_digest(&derive_tls_key(ReplicaId { shard, replica }));
         }
     }
 }

@@ -116,6 +116,7 @@ fn a_term_that_is_taken_up_at_the_start_of_an_epoch_is_replaced() {
             Command::StartEpoch {
                 recovery_id: 7,
                 keeps_live_jobs: false,
+                needs_witnesses: false,
             },
         ] {
             world.ledger.append_entry(world.now, &[command]);

@@ -512,8 +512,7 @@ async fn recover_from_longest_log(cluster: &LocalCluster, consent_options: &str)
     }
 }
 
-#[tokio::test]
-async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
+async fn check_verdicts_after_recovery(consent_options: &str, restarts_agent: bool) {
     let workspace = Workspace::acquire().await;
     let (cluster, webhook) = start_with_webhook(&workspace).await;
     let desk = connect_desk(&cluster);
@@ -522,7 +521,10 @@ async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
         cluster.kill_process(replica).unwrap();
     }
     resume_processes(&cluster);
-    recover_from_longest_log(&cluster, " --not-rolled-back").await;
+    if restarts_agent {
+        cluster.restart_process(parse_node("bank:bank-00")).unwrap();
+    }
+    recover_from_longest_log(&cluster, consent_options).await;
     for job in &jobs {
         let job = desk.wait_until_terminal(job.job_id).await;
         assert_approved(&job, &desk.fetch_jwks().await);
@@ -531,6 +533,16 @@ async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
     }
     let account: Value = desk.fetch_json("/v1/account").await;
     assert_eq!(account["charged_count"], jobs.len());
+}
+
+#[tokio::test]
+async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
+    check_verdicts_after_recovery("", false).await;
+}
+
+#[tokio::test]
+async fn founders_that_exclude_a_rollback_keep_the_live_jobs_of_a_restarted_agent() {
+    check_verdicts_after_recovery(" --not-rolled-back", true).await;
 }
 
 /// The founders' disks return to a time at which a decided job was live, and they wrongly state otherwise.
@@ -649,6 +661,10 @@ enum RollbackStep {
     RestartWorkers,
     RecoverShard,
     WaitForWorkerReport,
+    /// The leader is paused from the time of the copies on, and so neither has the lost entries nor restarts.
+    KeepLeaderPaused,
+    /// The sibling runs throughout, and is paused while the lost entries exist.
+    KeepSiblingPaused,
 }
 
 /// The first agent answers with a job's success while its sibling is down. All disks then return to a time at which
@@ -664,7 +680,14 @@ async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) 
     let (desks, replicas) = (connect_desks(&cluster, 0), list_replicas());
     let [agent, sibling] = ["bank:bank-00", "bank:bank-00:1"].map(parse_node);
     let get_path = |replica| cluster.get_process(replica).unwrap().data_directory;
-    cluster.stop_process(sibling).await;
+    let leader = crate::revisions::find_leader(&desks[0]).await;
+    let is_kept = |node| node == leader && steps.contains(&RollbackStep::KeepLeaderPaused);
+    let rolled_back = Vec::from_iter(replicas.into_iter().filter(|&node| !is_kept(node)));
+    let keeps_sibling = steps.contains(&RollbackStep::KeepSiblingPaused);
+    match keeps_sibling {
+        true => cluster.pause_process(sibling).unwrap(),
+        false => cluster.stop_process(sibling).await,
+    }
     desks[0].run_check("alone", &build_request("alone")).await;
     let job_id = submit_to_paused_workers(&cluster, TIMEOUT_MS).await[0].job_id;
     let deadline = tokio::time::sleep(Duration::from_millis(TIMEOUT_MS));
@@ -675,7 +698,11 @@ async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) 
             &get_path(replica).with_extension("copy"),
         );
     }
-    resume_processes(&cluster);
+    for node in cluster.list_running_processes() {
+        if node != sibling && !is_kept(node) {
+            cluster.signal_process(node, Signal::CONT).unwrap();
+        }
+    }
     let decided = desks[0].wait_until_terminal(job_id).await;
     assert_eq!(decided.state, DocumentState::Succeeded);
     if !steps.contains(&RollbackStep::RestartWorkers) {
@@ -684,16 +711,20 @@ async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) 
     }
 
     cluster.kill_process(agent).unwrap();
-    erase_shard(&cluster, 0);
+    for &replica in &rolled_back {
+        cluster.kill_process(replica).unwrap();
+        fs::remove_dir_all(get_path(replica)).unwrap();
+    }
     let workers = list_nodes(&cluster, is_worker);
     if steps.contains(&RollbackStep::RestartWorkers) {
         restart_processes(&cluster, &workers);
     }
     deadline.await;
-    for replica in replicas {
+    for &replica in &rolled_back {
         fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
     }
-    let mut stopped_replicas = &replicas[..];
+    resume_processes(&cluster);
+    let mut stopped_replicas = &rolled_back[..];
     if steps.contains(&RollbackStep::RecoverShard) {
         recover_from_longest_log(&cluster, "").await;
         stopped_replicas = &replicas[3..];
@@ -713,7 +744,9 @@ async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) 
     for node in replicas.into_iter().chain(workers) {
         (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
     }
-    cluster.spawn_process(sibling).unwrap();
+    if !keeps_sibling {
+        cluster.spawn_process(sibling).unwrap();
+    }
     let mut answer = (0, Value::Null);
     wait_until("the sibling has the shard's answer", async || {
         let read = desks[1].build_read(&format!("/v1/checks/{job_id}"));
@@ -743,6 +776,21 @@ async fn a_leader_reports_a_workers_lost_entry_before_any_agent_asks() {
 async fn a_default_recovery_from_rolled_back_disks_gives_no_second_result() {
     let steps = [RollbackStep::RestartWorkers, RollbackStep::RecoverShard];
     let (status, document) = read_at_sibling_after_rollback(&steps).await;
+    assert_eq!(status, 410, "{document}");
+}
+
+#[tokio::test]
+async fn a_leader_from_before_a_rollback_reports_a_workers_lost_entry() {
+    let (status, document) =
+        read_at_sibling_after_rollback(&[RollbackStep::KeepLeaderPaused]).await;
+    assert_eq!(status, 503, "{document}");
+}
+
+#[tokio::test]
+async fn a_running_agent_keeps_no_job_of_a_default_recovery_while_its_sibling_is_down() {
+    use RollbackStep::{KeepSiblingPaused, RecoverShard, RestartWorkers};
+    let (status, document) =
+        read_at_sibling_after_rollback(&[KeepSiblingPaused, RestartWorkers, RecoverShard]).await;
     assert_eq!(status, 410, "{document}");
 }
 

@@ -177,7 +177,7 @@ define_stored_types! {
         term_gaps: Vec::new(),
         imports: Default::default(),
         is_sealed: false,
-        lost_since: None, loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, expiry_clock: Default::default(),
+        lost_since: None, loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, unwitnessed_periods: Default::default(), expiry_clock: Default::default(),
     };
 }
 

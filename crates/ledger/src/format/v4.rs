@@ -208,7 +208,7 @@ define_stored_types! {
         uncertified_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         ; forwarding_recovery_id: u64, settings: Option<ShardSettings>, settings_recovery_id: u64
-    } defaults { resumed_decisions: Default::default(), record: None, slot_changes: Vec::new(), term_gaps: Vec::new(), imports: Default::default(), is_sealed: false, lost_since: None, loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, expiry_clock: Default::default() };
+    } defaults { resumed_decisions: Default::default(), record: None, slot_changes: Vec::new(), term_gaps: Vec::new(), imports: Default::default(), is_sealed: false, lost_since: None, loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, unwitnessed_periods: Default::default(), expiry_clock: Default::default() };
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]

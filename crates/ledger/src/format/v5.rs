@@ -190,7 +190,7 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
-        StartEpoch { recovery_id: u64 } defaults { keeps_live_jobs: false },
+        StartEpoch { recovery_id: u64 } defaults { keeps_live_jobs: false, needs_witnesses: false },
         RecordLostEntry { bank: u16, time: u64, lost_since: u64 } defaults { agent_index: None },
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
@@ -363,5 +363,5 @@ define_stored_types! {
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,
-    } defaults { loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, expiry_clock: Default::default() };
+    } defaults { loss_reports: Default::default(), worker_reports: Default::default(), kept_until: None, unwitnessed_periods: Default::default(), expiry_clock: Default::default() };
 }

@@ -196,7 +196,7 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
-        StartEpoch { recovery_id: u64, keeps_live_jobs: bool },
+        StartEpoch { recovery_id: u64, keeps_live_jobs: bool, needs_witnesses: bool },
         RecordLostEntry { bank: u16, agent_index: Option<u8>, time: u64, lost_since: u64 },
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
@@ -218,6 +218,7 @@ define_stored_types! {
         WithdrawLostEntry(agent: AgentId),
         RecordWorkerReport { time: u64, lost_since: u64 },
         RecordElapsedTime(interval: MeasuredInterval),
+        ResolveKeptJobs { bank: u16, is_witnessed: bool },
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -373,6 +374,7 @@ define_stored_types! {
         loss_reports: Vec<(AgentId, LossReport)>,
         worker_reports: Vec<(u64, u64)>,
         kept_until: Option<u64>,
+        unwitnessed_periods: Vec<(u16, (u64, u64))>,
         record: Option<LoggedRecord>,
         imports: Imports,
         is_sealed: bool,

@@ -192,6 +192,7 @@ async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
             false => Command::StartEpoch {
                 recovery_id: 7,
                 keeps_live_jobs: false,
+                needs_witnesses: false,
             },
         };
         let mut entry = log.build_next_entry(0, &[command]);
@@ -345,6 +346,7 @@ async fn a_recovery_that_loses_the_second_job_of_a_key_gives_the_key_to_the_firs
             Command::StartEpoch {
                 recovery_id: 7,
                 keeps_live_jobs: false,
+                needs_witnesses: false,
             }
             .encode(),
         ],

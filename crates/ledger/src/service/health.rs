@@ -1,11 +1,11 @@
 //! Moves leadership from a replica whose log commits, but which cannot serve its clients.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 
-use bulwark_consensus::Lag;
+use bulwark_consensus::{Lag, ReplicaIndex};
 use bulwark_types::ids::NodeId;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::Ledger;
 use crate::peer::{PeerRequest, PeerResponse, ServiceHealth, call_peer};
@@ -15,7 +15,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_COUNT: usize = 4;
 /// A follower with any further client takes over after this many consecutive checks, which outlast a reconnection.
 const PARTIAL_CUT_CHECK_COUNT: usize = 10;
-/// A replica hands over for at most one such cut in this time, since a client can choose its connections.
+/// A client can choose its connections, so a replica hands over at most once in this time to a follower that could relay instead.
 const PARTIAL_CUT_HANDOVER_INTERVAL: Duration = Duration::from_secs(600);
 /// The age at which a read of the terminal store counts as stalled.
 const READ_TIMEOUT: Duration = Duration::from_millis(750);
@@ -47,6 +47,12 @@ impl Ledger {
             counts.worker_count += u32::from(matches!(client, NodeId::Worker(_)));
         }
         *self.client_counts.lock() = (counts.agent_count, counts.worker_count);
+    }
+
+    /// Each follower that can connect to this replica probes it twice a second.
+    pub(super) fn record_peer_call(&self, from_index: ReplicaIndex) {
+        let bit = 1_u8.checked_shl(from_index.into()).unwrap_or(0);
+        self.caller_mask.fetch_or(bit, Ordering::Relaxed);
     }
 
     pub(super) fn measure_health(&self) -> ServiceHealth {
@@ -107,7 +113,8 @@ impl Ledger {
     /// While this replica leads, hands over to a follower that has the same files and more clients.
     pub(super) async fn monitor_partial_cuts(&self) -> Infallible {
         let mut successor_masks = [0; PARTIAL_CUT_CHECK_COUNT];
-        let mut last_handover = None;
+        let mut caller_masks = [0; PARTIAL_CUT_CHECK_COUNT];
+        let (mut last_handover, mut limit_end) = (None, Instant::now());
         loop {
             sleep(CHECK_INTERVAL).await;
             let health = self.measure_health();
@@ -115,10 +122,10 @@ impl Ledger {
             if let Some((time, _)) =
                 last_handover.take_if(|(_, cut_health)| health.has_more_clients(*cut_health))
             {
-                sleep_until(time + PARTIAL_CUT_HANDOVER_INTERVAL).await;
-                successor_masks.fill(0);
-                continue;
+                limit_end = time + PARTIAL_CUT_HANDOVER_INTERVAL;
             }
+            caller_masks.rotate_right(1);
+            caller_masks[0] = self.caller_mask.swap(0, Ordering::Relaxed);
             successor_masks.rotate_right(1);
             successor_masks[0] = match self.require_leadership() {
                 Ok(()) => {
@@ -128,6 +135,9 @@ impl Ledger {
                 Err(_) => 0,
             };
             let mut successor_mask = (successor_masks.iter()).fold(u8::MAX, |all, mask| all & mask);
+            if Instant::now() < limit_end {
+                successor_mask &= !(caller_masks.iter()).fold(0, |any, mask| any | mask);
+            }
             if successor_mask != 0 {
                 // An outdated follower also counts the processes that have been removed.
                 successor_mask &= self.select_equally_installed_peers().await;

@@ -125,6 +125,8 @@ pub struct Ledger {
     batch_network: Arc<dyn BatchNetwork>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
+    /// The peers that have called this replica since the last check of its clients.
+    caller_mask: AtomicU8,
     /// The numbers of connected agents and workers.
     client_counts: parking_lot::Mutex<(u32, u32)>,
     observations: parking_lot::Mutex<monitoring::Observations>,
@@ -140,6 +142,8 @@ pub struct Ledger {
     forwarded_banks: parking_lot::Mutex<input_forwarding::ForwardedBanks>,
     relayed_calls: relay::RelayedCalls,
     worker_entries: watch::Sender<worker_witnesses::WorkerEntries>,
+    /// For each agent that has asked in this epoch, whether it has witnessed its bank's kept jobs throughout.
+    witnessing_agents: watch::Sender<BTreeMap<AgentId, bool>>,
     callback_leases: callback_leases::CallbackLeases,
     callback_cursors: parking_lot::Mutex<BTreeMap<AgentId, CallbackCursor>>,
     lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
@@ -220,6 +224,7 @@ impl Ledger {
             book_changes: watch::Sender::default(),
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
+            caller_mask: AtomicU8::new(0),
             client_counts: Default::default(),
             observations: monitoring::Observations::new(Instant::now()).into(),
             policy_reports: Default::default(),
@@ -233,6 +238,7 @@ impl Ledger {
             forwarded_banks: Default::default(),
             relayed_calls: Default::default(),
             worker_entries: Default::default(),
+            witnessing_agents: Default::default(),
             callback_leases: Default::default(),
             callback_cursors: Default::default(),
             lease_assigner: Default::default(),
@@ -252,6 +258,15 @@ impl Ledger {
     }
 
     async fn dispatch_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
+        if let NodeId::Worker(worker) = caller
+            && let LedgerRequest::WatchLeader {
+                seen_entry: Some(seen),
+                ..
+            }
+            | LedgerRequest::WitnessedGroup(Some(seen), _) = request
+        {
+            self.record_worker_entry(worker, seen);
+        }
         if !matches!(request, LedgerRequest::FetchInput { .. }) {
             self.wait_for_first_commit().await;
             if self.require_leadership().is_ok() {
@@ -260,7 +275,10 @@ impl Ledger {
         }
         let needs_history = matches!(
             request,
-            LedgerRequest::Bank(..) | LedgerRequest::Witnessed(..) | LedgerRequest::Group(_)
+            LedgerRequest::Bank(..)
+                | LedgerRequest::Witnessed(..)
+                | LedgerRequest::Group(_)
+                | LedgerRequest::WitnessedGroup(..)
         );
         if needs_history && let Err(error) = self.commit_min_version().await {
             return self.convert_error(error);
@@ -271,12 +289,10 @@ impl Ledger {
                 LedgerRequest::WatchLeader {
                     known_term,
                     wait_ms,
-                    seen_entry,
+                    ..
                 },
             ) => {
                 if let NodeId::Worker(worker) = caller {
-                    (self.worker_entries)
-                        .send_if_modified(|entries| entries.record_entry(worker, seen_entry));
                     self.observations.lock().record_poll(worker, wait_ms);
                 }
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
@@ -310,6 +326,9 @@ impl Ledger {
             }
             (NodeId::Worker(worker), LedgerRequest::Group(request)) => {
                 self.handle_group_request(worker, request).await
+            }
+            (NodeId::Worker(worker), LedgerRequest::WitnessedGroup(_, request)) => {
+                self.serve_worker_witness(worker, request).await
             }
             _ => Err(RequestError::Rejected(format!(
                 "the role of {caller} is not authorized for this request"
@@ -356,6 +375,7 @@ impl Ledger {
         from_index: ReplicaIndex,
         request: Bytes,
     ) -> BoxFuture<'static, Bytes> {
+        self.record_peer_call(from_index);
         if request.first() != Some(&PEER_REQUEST_TAG) {
             return (self.replica).handle_peer_request(from_index, request);
         }
@@ -382,9 +402,9 @@ impl Ledger {
                 }) => ledger.relay_call(agent, request, timeout_ms).await,
                 Ok(PeerRequest::ServeClient {
                     client,
-                    revision,
+                    key_digests,
                     request,
-                }) => Box::pin(ledger.serve_relayed_request(client, revision, &request)).await,
+                }) => Box::pin(ledger.serve_relayed_request(client, &key_digests, &request)).await,
                 Err(error) => PeerResponse::Failed(error.to_string()),
             };
             wire::encode(&response)

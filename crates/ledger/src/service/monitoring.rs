@@ -17,8 +17,8 @@ use super::{Ledger, compute_wait_deadline};
 use crate::peer::{PeerRequest, PeerResponse, call_peer};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// The time in which a running worker connects, or repeats its `WatchLeader` poll.
-const POLL_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The time in which a running worker or agent connects, or repeats its `WatchLeader` poll.
+pub(super) const POLL_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What the agents have reported in one term.
 #[derive(Clone, Default)]

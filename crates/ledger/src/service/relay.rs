@@ -1,14 +1,17 @@
 //! Carries the requests of an agent or a worker that reaches a follower, but not the leader.
 //!
-//! Invariant: the leader serves such a request only if the follower has authenticated the client under the
-//! leader's own topology. An outdated follower still accepts a key that has been revoked.
+//! Invariant: the leader serves such a request only if the follower accepts no key from the client
+//! that the leader's topology lacks. An outdated follower still accepts a key that has been revoked.
 //! All relayed calls between two replicas share one link, which fewer than 256 clients cannot fill.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
 use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse};
-use bulwark_types::{ids::NodeId, wire};
+use bulwark_types::{
+    ids::{Digest, NodeId},
+    wire,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -73,7 +76,7 @@ impl Ledger {
         };
         let request = PeerRequest::ServeClient {
             client,
-            revision: (self.get_view)().topology.revision,
+            key_digests: self.list_client_keys(client),
             request,
         };
         let timeout = Duration::from_millis(timeout_ms.into());
@@ -85,19 +88,29 @@ impl Ledger {
         }
     }
 
-    /// Answers the encoded `request` that a follower with the topology of `revision` has from `client`.
+    fn list_client_keys(&self, client: NodeId) -> Vec<Digest> {
+        Vec::from_iter((self.get_view)().topology.list_tls_key_digests(client))
+    }
+
+    /// Answers the encoded `request` that a follower has from `client`, under one of `key_digests`.
     pub(super) async fn serve_relayed_request(
         &self,
         client: NodeId,
-        revision: u64,
+        key_digests: &[Digest],
         request: &[u8],
     ) -> PeerResponse {
-        let is_current = || revision == (self.get_view)().topology.revision;
+        let is_current = || {
+            let own_digests = self.list_client_keys(client);
+            !key_digests.is_empty()
+                && key_digests
+                    .iter()
+                    .all(|digest| own_digests.contains(digest))
+        };
         let response = match wire::decode(request) {
-            _ if !is_current() => LedgerResponse::NotLeader(None),
             _ if !matches!(client, NodeId::Agent(_) | NodeId::Worker(_)) => {
                 LedgerResponse::Rejected(format!("the requests of {client} are not relayed"))
             }
+            _ if !is_current() => LedgerResponse::NotLeader(None),
             Ok(LedgerRequest::Relay { .. }) => {
                 LedgerResponse::Rejected("a request is relayed at most once".into())
             }

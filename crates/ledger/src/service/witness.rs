@@ -8,14 +8,15 @@
 use std::cmp::Ordering;
 
 use bulwark_consensus::Position;
-use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerResponse};
+use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerResponse, SeenEntries};
 use bulwark_types::{
     ids::{AgentId, BankId},
     record::RecordId,
     time::Timestamp,
 };
+use tokio::time::timeout;
 
-use super::{Ledger, RequestError};
+use super::{Ledger, RequestError, monitoring::POLL_GRACE_PERIOD};
 use crate::{command::Command, epoch::build_position};
 
 impl Ledger {
@@ -23,7 +24,10 @@ impl Ledger {
     pub(super) async fn serve_witness(
         &self,
         agent: AgentId,
-        seen_entries: Vec<CommittedEntry>,
+        SeenEntries {
+            newest_entries: seen_entries,
+            uptime_ms,
+        }: SeenEntries,
         record_id: RecordId,
         request: BankRequest,
     ) -> Result<LedgerResponse, RequestError> {
@@ -44,6 +48,7 @@ impl Ledger {
                 Ordering::Greater => return Err(RequestError::NotLeader),
             }
         }
+        self.resolve_kept_jobs(agent, uptime_ms).await?;
         self.withdraw_report(agent).await?;
         self.require_undisputed(agent.bank).await?;
         let result = self.serve_bank(agent, record_id, request).await;
@@ -71,19 +76,21 @@ impl Ledger {
         Some(CommittedEntry { position, time })
     }
 
-    /// Returns whether the log lacks `seen`. The shard may since have given its position to another entry.
-    pub(super) async fn lacks_entry(&self, seen: CommittedEntry) -> Result<bool, RequestError> {
+    /// Returns whether this replica has applied `seen`, and not another entry in its position.
+    pub(super) fn has_applied_entry(&self, seen: CommittedEntry) -> bool {
         let (term, index) = (seen.position.term, seen.position.index);
-        let has_entry = || {
-            self.replica.has_applied(Position { term, index })
-                && !(self.shared.core.lock().state).has_skipped_entry(index, seen.time)
-        };
-        if has_entry() {
+        self.replica.has_applied(Position { term, index })
+            && !(self.shared.core.lock().state).has_skipped_entry(index, seen.time)
+    }
+
+    /// Returns whether the shard's log lacks `seen`.
+    pub(super) async fn lacks_entry(&self, seen: CommittedEntry) -> Result<bool, RequestError> {
+        if self.has_applied_entry(seen) {
             return Ok(false);
         }
         // A deposed leader lacks entries too.
         self.replica.wait_for_linearizable_read().await?;
-        Ok(!has_entry())
+        Ok(!self.has_applied_entry(seen))
     }
 
     /// Returns the time of the last applied entry, unless it is of this leader's term.
@@ -109,6 +116,30 @@ impl Ledger {
             tracing::error!(%bank, %position, %time, "a witness has seen a committed entry that a rollback removed before a recovery");
             (self.propose_command(Command::LoseFormerOutcomes { bank, time })).await?;
         }
+        Ok(())
+    }
+
+    /// Decides whether the bank of `agent` keeps the jobs that await its agents. A result leaves only through
+    /// one of them, so none has left if each has run since before those jobs, and names no lost entry.
+    /// Call it once the entries of `agent` have been checked.
+    async fn resolve_kept_jobs(&self, agent: AgentId, uptime_ms: u64) -> Result<(), RequestError> {
+        let bank = agent.bank;
+        let Some(start) = (self.shared.core.lock().state).get_required_witness_start(bank) else {
+            return Ok(());
+        };
+        let is_witness = self.wait_for_leader_time().await?.subtract_ms(uptime_ms) <= start;
+        (self.witnessing_agents)
+            .send_modify(|agents| *agents.entry(agent).or_default() |= is_witness);
+        let siblings = Vec::from_iter((self.get_view)().topology.list_bank_agents(bank));
+        let mut receiver = self.witnessing_agents.subscribe();
+        let answers = receiver.wait_for(|agents| siblings.iter().all(|id| agents.contains_key(id)));
+        let is_witnessed = (timeout(POLL_GRACE_PERIOD, answers).await).is_ok_and(|agents| {
+            agents.is_ok_and(|agents| siblings.iter().chain([&agent]).all(|id| agents[id]))
+        });
+        if !is_witnessed {
+            tracing::warn!(%bank, "an agent has restarted or is down, so the recovery loses its bank's live jobs");
+        }
+        (self.propose_command(Command::ResolveKeptJobs { bank, is_witnessed })).await?;
         Ok(())
     }
 

@@ -1,54 +1,61 @@
 //! A bank's agents that have seen a rollback's lost entries can all be down. A worker that has run throughout has
-//! seen them too, and unlike another bank it is trusted. It names its newest entry when it connects to a replica.
+//! seen them too, and unlike another bank it is trusted. It names its newest entry in each request, to any replica.
 //!
-//! Invariant: a leader checks the first entry that each connected worker has named at once, and answers no agent before that.
+//! Invariant: a leader answers no agent and no worker while it has an unchecked entry, however long it has run.
+//! So a worker replaces a lost entry only after the loss is logged.
 
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    time::Duration,
-};
+use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, time::Duration};
 
-use bulwark_messages::ledger_api::{CommittedEntry, LedgerResponse};
+use bulwark_messages::ledger_api::{CommittedEntry, GroupRequest, LedgerResponse};
 use bulwark_types::ids::WorkerId;
 
 use super::{Ledger, RequestError};
 use crate::{command::Command, state::LEASE_TICK_INTERVAL_MS};
 
-/// A worker's later entries can be from after the rollback, which preceded this replica's boot.
-#[derive(Default)]
-pub(super) struct WorkerEntries {
-    known_workers: BTreeSet<WorkerId>,
-    unchecked_entries: BTreeMap<WorkerId, CommittedEntry>,
-}
+/// Bounds the memory of a replica that applies no entries.
+const MAX_UNCHECKED_TERM_COUNT: usize = 4096;
 
-impl WorkerEntries {
-    /// Returns whether `entry` is the first of `worker`, and so needs a check.
-    pub fn record_entry(&mut self, worker: WorkerId, entry: Option<CommittedEntry>) -> bool {
-        let first_entry = entry.filter(|_| self.known_workers.insert(worker));
-        (self.unchecked_entries).extend(first_entry.map(|entry| (worker, entry)));
-        first_entry.is_some()
-    }
-}
+/// The newest entry that workers have named and this replica had not applied, by its epoch and term.
+/// A log that has it also has the earlier ones of that term.
+pub(super) type WorkerEntries = BTreeMap<(u32, u64), (CommittedEntry, WorkerId)>;
 
 impl Ledger {
-    /// Makes a `response` to a worker name an entry that covers it.
-    pub(crate) fn add_committed_entry(&self, response: LedgerResponse) -> LedgerResponse {
-        match response {
-            LedgerResponse::Group(response) => match self.find_committed_entry() {
-                Some(entry) => LedgerResponse::WitnessedGroup(entry, response),
-                None => LedgerResponse::Group(response),
-            },
-            response => response,
+    pub(super) fn record_worker_entry(&self, worker: WorkerId, seen: CommittedEntry) {
+        if self.has_applied_entry(seen) {
+            return;
         }
+        self.worker_entries.send_modify(|entries| {
+            let key = (seen.position.epoch, seen.position.term);
+            let newest = entries.entry(key).or_insert((seen, worker));
+            *newest = (seen, worker).max(*newest);
+            if entries.len() > MAX_UNCHECKED_TERM_COUNT {
+                entries.pop_first();
+            }
+        });
     }
 
-    /// The workers soon replace their entries, so a loss must reach the log before this replica stops, even if no agent asks.
+    /// Like [`Self::handle_group_request`]. The response names an entry that covers it.
+    pub(super) async fn serve_worker_witness(
+        &self,
+        worker: WorkerId,
+        request: GroupRequest,
+    ) -> Result<LedgerResponse, RequestError> {
+        self.require_leadership()?;
+        self.check_worker_entries().await?;
+        let response = self.handle_group_request(worker, request).await?;
+        Ok(match (response, self.find_committed_entry()) {
+            (LedgerResponse::Group(response), Some(entry)) => {
+                LedgerResponse::WitnessedGroup(entry, response)
+            }
+            (response, _) => response,
+        })
+    }
+
+    /// A loss must reach the log before the workers and this replica stop, even if no request arrives.
     pub(super) async fn monitor_worker_entries(&self) -> Infallible {
         let mut receiver = self.worker_entries.subscribe();
         loop {
-            drop((receiver.wait_for(|entries| !entries.unchecked_entries.is_empty())).await);
+            drop((receiver.wait_for(|entries| !entries.is_empty())).await);
             self.wait_for_leadership().await;
             let check = async {
                 self.wait_for_leader_time().await?;
@@ -64,13 +71,8 @@ impl Ledger {
     /// Logs each loss that the workers' entries show, as if an agent of every bank had named them.
     pub(super) async fn check_worker_entries(&self) -> Result<(), RequestError> {
         loop {
-            let first = (self
-                .worker_entries
-                .borrow()
-                .unchecked_entries
-                .first_key_value())
-            .map(|(&worker, &seen)| (worker, seen));
-            let Some((worker, seen)) = first else {
+            let first = self.worker_entries.borrow().values().next().copied();
+            let Some((seen, worker)) = first else {
                 return Ok(());
             };
             match seen.position.epoch.cmp(&self.config.identity.epoch) {
@@ -85,8 +87,7 @@ impl Ledger {
                 }
                 _ => {}
             }
-            (self.worker_entries)
-                .send_if_modified(|entries| entries.unchecked_entries.remove(&worker).is_some());
+            (self.worker_entries).send_modify(|entries| entries.retain(|_, other| other.0 != seen));
         }
     }
 

@@ -63,6 +63,18 @@ impl LedgerState {
         .then_some((job, batch))
     }
 
+    /// A contributor cannot tell an attempt that is repeated after a recovery from the replay of a lost lease. Only a
+    /// later attempt may exceed its budget, so the job takes one even if its group has opened no verdict.
+    fn select_attempt(&self, batch: &BatchJob) -> u8 {
+        let (grant, recovery_id) = (batch.grant, self.get_recovery_id());
+        let is_from_former_epoch = (self.find_leased_rows(grant.group, grant.token))
+            .is_some_and(|rows| rows.lease.header.id.recovery_id != recovery_id);
+        match is_from_former_epoch && batch.permits_attempt(grant.attempt + 1) {
+            true => grant.attempt + 1,
+            false => batch.next_attempt,
+        }
+    }
+
     /// Iterates over the saved jobs that need another lease, and can get one now.
     pub fn list_collectable_jobs(&self) -> impl Iterator<Item = JobKey> {
         (self.groups.values())
@@ -80,7 +92,7 @@ impl LedgerState {
             timeout_ms: batch.timeout_ms,
             cutoff: job.cutoff,
             block_count: job.job.block_count,
-            attempt: batch.next_attempt,
+            attempt: self.select_attempt(batch),
             excluded_groups: batch.excluded_groups.clone(),
         })
     }

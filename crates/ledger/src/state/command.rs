@@ -118,6 +118,15 @@ pub enum Command {
         recovery_id: u64,
         /// See [`bulwark_types::record::Recovery::keeps_live_jobs`].
         keeps_live_jobs: bool,
+        /// See [`bulwark_types::record::Recovery::needs_witnesses`].
+        needs_witnesses: bool,
+    },
+    /// Ends the wait of a bank's kept jobs for its agents. Only the first such command has an effect.
+    ResolveKeptJobs {
+        /// The jobs' submitter.
+        bank: BankId,
+        /// Whether its agents show that no other result of those jobs has left the service. Otherwise they are lost.
+        is_witnessed: bool,
     },
     /// An agent has seen a committed entry that this log lacks.
     RecordLostEntry {

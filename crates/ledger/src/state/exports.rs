@@ -12,7 +12,7 @@ use bulwark_types::{
 };
 
 use super::{
-    LedgerState, TerminalEntry,
+    Event, LedgerState, TerminalEntry,
     bank::Bank,
     imports::{ImportPage, ImportedHistory, PageContent, get_base},
 };
@@ -43,8 +43,9 @@ impl LedgerState {
             && self.find_rollback_time(&[]).is_none()
     }
 
-    pub(super) fn seal(&mut self) {
+    pub(super) fn seal(&mut self, events: &mut Vec<Event>) {
         if self.can_seal() {
+            self.lose_unwitnessed_jobs(events);
             self.is_sealed = true;
             (self.banks.values_mut()).for_each(|bank| bank.former_decisions.clear());
         }

@@ -103,6 +103,8 @@ pub struct LedgerState {
     pub(crate) worker_reports: BTreeMap<Timestamp, Timestamp>,
     /// The jobs admitted by this time were live when the epoch began, and it has kept them.
     pub(crate) kept_until: Option<Timestamp>,
+    /// For each bank whose kept jobs await [`Command::ResolveKeptJobs`], the start of the oldest, and the end of the copy.
+    pub(crate) unwitnessed_periods: BTreeMap<BankId, (Timestamp, Timestamp)>,
     pub(crate) jobs: BTreeMap<JobKey, LiveJob>,
     pub(crate) cutoffs: BTreeSet<(Timestamp, JobKey)>,
     /// The newest token of each job that has been leased and has no result.
@@ -278,7 +280,7 @@ impl LedgerState {
         match command {
             _ if self.is_sealed && exports::is_refused_when_sealed(&command) => CommandResult::Done,
             Command::Seal => {
-                self.seal();
+                self.seal(events);
                 CommandResult::Done
             }
             Command::Import(page) => {
@@ -411,8 +413,13 @@ impl LedgerState {
             Command::StartEpoch {
                 recovery_id,
                 keeps_live_jobs,
+                needs_witnesses,
             } => {
-                self.start_epoch(recovery_id, keeps_live_jobs, events);
+                self.start_epoch(recovery_id, keeps_live_jobs, needs_witnesses, events);
+                CommandResult::Done
+            }
+            Command::ResolveKeptJobs { bank, is_witnessed } => {
+                self.resolve_kept_jobs(bank, is_witnessed, events);
                 CommandResult::Done
             }
             Command::RecordLostEntry {

@@ -102,13 +102,16 @@ impl LedgerState {
     }
 
     /// With `keeps_live_jobs`, only a rolled-back disk can have hidden an entry. So a bank keeps its live jobs and
-    /// uncertified decisions until one of its agents names such an entry.
+    /// uncertified decisions until one of its agents names such an entry. With `needs_witnesses`, it also loses them
+    /// unless all its agents show that there is none.
     pub(super) fn start_epoch(
         &mut self,
         recovery_id: u64,
         keeps_live_jobs: bool,
+        needs_witnesses: bool,
         events: &mut Vec<Event>,
     ) {
+        self.lose_unwitnessed_jobs(events);
         // Earlier versions cannot check a witness's entry.
         let keeps_live_jobs = keeps_live_jobs && self.parameters.version >= 6;
         let lost_times = BTreeMap::from_iter(
@@ -118,6 +121,16 @@ impl LedgerState {
         // A lost entry may have decided any live job, and its bank may have that result.
         self.lose_live_jobs(|key, _| is_uncertain(key.bank), events);
         self.kept_until = (!self.jobs.is_empty()).then_some(self.time);
+        if needs_witnesses {
+            let live_starts = (self.jobs.iter()).map(|(key, job)| (key.bank, job.admitted_at));
+            let decided_starts = (self.uncertified_decisions.iter())
+                .filter(|decision| !is_uncertain(decision.bank))
+                .map(|decision| (decision.bank, self.suspended_at));
+            for (bank, start) in live_starts.chain(decided_starts) {
+                let period = (self.unwitnessed_periods.entry(bank)).or_insert((start, self.time));
+                period.0 = start.min(period.0);
+            }
+        }
         // After a silent rollback, the shard has decided the jobs that were live a second time.
         for resumed in std::mem::take(&mut self.resumed_decisions) {
             let decision = resumed.decision;
@@ -146,9 +159,11 @@ impl LedgerState {
         }
         self.loss_reports.clear();
         self.worker_reports.clear();
-        for bank in self.banks.values_mut() {
+        for (&id, bank) in &mut self.banks {
             bank.lost_entry_time = None;
-            bank.sibling_register.assume_lost_fences(recovery_id);
+            if needs_witnesses || is_uncertain(id) {
+                bank.sibling_register.assume_lost_fences(recovery_id);
+            }
             bank.forget_absent_webhooks();
         }
         self.end_hold_histories();
@@ -157,6 +172,31 @@ impl LedgerState {
         self.policies.clear();
         self.forced_recovery_ids.insert(recovery_id);
         self.complete_since = PENDING_TIME;
+    }
+
+    /// Returns the time since which each agent of `bank` must have run, while its kept jobs await them.
+    pub fn get_required_witness_start(&self, bank: BankId) -> Option<Timestamp> {
+        Some(self.unwitnessed_periods.get(&bank)?.0)
+    }
+
+    pub(super) fn resolve_kept_jobs(
+        &mut self,
+        bank: BankId,
+        is_witnessed: bool,
+        events: &mut Vec<Event>,
+    ) {
+        if let Some((_, copy_end)) = self.unwitnessed_periods.remove(&bank)
+            && !is_witnessed
+        {
+            self.lose_former_outcomes(bank, copy_end, events);
+        }
+    }
+
+    /// Neither a heir nor a later epoch waits for this epoch's witnesses.
+    pub(super) fn lose_unwitnessed_jobs(&mut self, events: &mut Vec<Event>) {
+        for bank in Vec::from_iter(self.unwitnessed_periods.keys().copied()) {
+            self.resolve_kept_jobs(bank, false, events);
+        }
     }
 
     /// Applies the time of an epoch's second entry, which is the first that follows every lost one.

@@ -184,6 +184,7 @@ fn recovery_loses_the_outcomes_of_leased_rows_and_admits_no_earlier_batch() {
     scenario.apply_command(Command::StartEpoch {
         recovery_id: 9,
         keeps_live_jobs: false,
+        needs_witnesses: false,
     });
 
     let (entries, state) = (scenario.list_terminal_entries(), &scenario.log.state);

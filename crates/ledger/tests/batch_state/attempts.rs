@@ -124,6 +124,31 @@ fn attempt_is_leased_again_only_with_proof_that_it_opened_no_verdict() {
     }
 }
 
+/// A contributor lets only a later attempt exceed its budget under a new recovery ID.
+#[test]
+fn job_that_a_recovery_keeps_takes_a_later_attempt_after_an_unopened_release() {
+    for is_released_early in [true, false] {
+        let mut scenario = Scenario::new();
+        let rows = scenario.build_rows(0..1, 3000);
+        let lease = scenario.lease_rows(GROUPS[0], &rows);
+        let get_attempt = |scenario: &Scenario| {
+            let job = scenario.log.state.get_collectable_job(get_key(&rows[0]));
+            job.unwrap().attempt
+        };
+        if is_released_early {
+            scenario.release_lease(&lease, true);
+            assert_eq!(get_attempt(&scenario), 0);
+        }
+        scenario.apply_command(Command::StartEpoch {
+            recovery_id: 9,
+            keeps_live_jobs: true,
+            needs_witnesses: false,
+        });
+        scenario.release_lease(&lease, true);
+        assert_eq!(get_attempt(&scenario), 1);
+    }
+}
+
 #[test]
 fn last_lease_is_never_replaced_and_can_finish_until_the_cutoff() {
     for (has_no_opened_verdict, expected_count) in [(false, 3), (true, 6)] {

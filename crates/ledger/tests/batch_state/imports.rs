@@ -85,6 +85,7 @@ fn import_survives_repeated_pages_and_a_recovery_of_its_source() {
                     &[Command::StartEpoch {
                         recovery_id: 9,
                         keeps_live_jobs: false,
+                        needs_witnesses: false,
                     }],
                 );
                 source.0.append_entry(1, &[]);
@@ -151,6 +152,7 @@ fn record_of_a_recovery_discards_the_former_epochs_pages_and_callbacks() {
             &[Command::StartEpoch {
                 recovery_id: 9,
                 keeps_live_jobs: false,
+                needs_witnesses: false,
             }],
         );
         source.0.append_entry(1, &[]);

@@ -67,25 +67,25 @@ async fn leadership_moves_to_a_replica_that_every_client_reaches() {
     }
 }
 
-/// See `journal/bugs/unreachable-leader-keeps-leading.md`.
+/// The only follower that the client reaches cannot connect to the leader either, and so cannot relay.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "HANG8: a leader that one of two agents cannot reach still leads")]
 async fn leadership_moves_after_every_new_cut_of_one_client() {
     let shard = Shard::create().await;
     let first_leader = wait_for_leader(&shard, |_| true).await;
     let expected = (first_leader + 1) % REPLICA_INDEXES.end;
-    // Round 1 fails, unless a busy machine moves leadership by chance.
     for round in 0..10 {
+        shard.blocked_link.write().take();
         set_client_count(&shard, expected, 0);
         set_client_count(&shard, first_leader, 3);
         wait_for_leader(&shard, |index| index == first_leader).await;
+        shard.blocked_link.write().replace((expected, first_leader));
         set_client_count(&shard, expected, 3);
         set_client_count(&shard, first_leader, 2);
         let handover = wait_for_leader(&shard, |index| index == expected);
         let result = tokio::time::timeout(HANDOVER_TIMEOUT, handover).await;
         assert!(
             result.is_ok(),
-            "HANG8: a leader that one of two agents cannot reach still leads in round {round}"
+            "a leader that one of two agents cannot reach still leads in round {round}"
         );
     }
 }

@@ -6,7 +6,7 @@ use bulwark_consensus::{ReplicaIndex, Role};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse,
 };
-use bulwark_types::wire;
+use bulwark_types::{ids::BankId, wire};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use crate::support::{REPLICA_INDEXES, Shard, wait_until};
@@ -40,6 +40,15 @@ async fn send_request(
     (shard.get_replica(index).handle_request(caller, request)).await
 }
 
+/// Installs a revision that revokes the TLS key of [`AGENT`].
+fn replace_agent_key(shard: &Shard) {
+    let mut view = shard.view.write();
+    let topology = Arc::make_mut(&mut view.topology);
+    topology.revision += 1;
+    let entry = topology.banks.get_mut(&BankId(0)).expect("a member");
+    entry.endpoint.tls_key_digest.0[..8].copy_from_slice(&topology.revision.to_be_bytes());
+}
+
 /// Repeats `check` with the leader and a follower until it holds, since an election can interrupt it.
 async fn wait_until_true(shard: &Shard, check: impl AsyncFn(ReplicaIndex, ReplicaIndex) -> bool) {
     let is_leader =
@@ -52,7 +61,7 @@ async fn wait_until_true(shard: &Shard, check: impl AsyncFn(ReplicaIndex, Replic
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn follower_relays_a_clients_request_unless_its_topology_is_outdated() {
+async fn follower_relays_a_clients_request_unless_it_accepts_a_revoked_key() {
     let mut shard = Shard::create().await;
     let request = LedgerRequest::Bank(Default::default(), BankRequest::GetAccount);
     wait_until_true(&shard, async |leader, follower| {
@@ -86,27 +95,32 @@ async fn follower_relays_a_clients_request_unless_its_topology_is_outdated() {
     .await;
 
     let outdated_view = shard.view.read().clone();
-    Arc::make_mut(&mut shard.view.write().topology).revision += 1;
+    replace_agent_key(&shard);
     shard.view = Arc::new(outdated_view.into());
     shard.stop_replica(0).await.expect("no failure");
     shard.start_replica(0).await;
     let probe = build_relay(1, &LedgerRequest::GetVoterStatus);
-    let response = send_request(&shard, 0, AGENT, probe).await;
+    let response = send_request(&shard, 0, AGENT, probe.clone()).await;
     assert!(
         matches!(response, LedgerResponse::NotLeader(None)),
+        "{response:?}"
+    );
+    let response = send_request(&shard, 0, "bank:bank-01", probe).await;
+    assert!(
+        matches!(response, LedgerResponse::VoterStatus(_)),
         "{response:?}"
     );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn relayed_poll_gets_no_result_after_a_revision() {
+async fn relayed_poll_gets_no_result_after_a_revocation() {
     let shard = Shard::create().await;
     wait_until_true(&shard, async |leader, follower| {
         let install_revision = async {
             // The poll reaches the leader before this later request does.
             let probe = build_relay(leader, &LedgerRequest::GetVoterStatus);
             send_request(&shard, follower, AGENT, probe).await;
-            Arc::make_mut(&mut shard.view.write().topology).revision += 1;
+            replace_agent_key(&shard);
         };
         let poll = build_relay(leader, &build_long_poll(300));
         let (response, ()) =

@@ -8,7 +8,8 @@ use std::{
 
 use bulwark_ledger::testing::{build_callback_poll, build_job_id};
 use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, CommittedEntry, JobState, LedgerRequest, LedgerResponse,
+    BankRequest, BankResponse, CommittedEntry, GroupRequest, JobState, LedgerRequest,
+    LedgerResponse, SeenEntries,
 };
 use bulwark_types::{
     REPLICA_COUNT,
@@ -19,7 +20,7 @@ use futures::future::join_all;
 
 use crate::support::{
     REPLICA_INDEXES, Shard,
-    client::{BANK, Client, expect_variant},
+    client::{BANK, Client, WORKER, expect_variant},
 };
 
 /// Returns the response and the entry that it names, or `None` if the shard lacks `seen`.
@@ -28,8 +29,11 @@ async fn call_as_witness(
     seen: Option<CommittedEntry>,
     request: BankRequest,
 ) -> Option<(CommittedEntry, BankResponse)> {
-    let request =
-        LedgerRequest::Witnessed(Vec::from_iter(seen), client.shard.records.get_id(), request);
+    let seen = SeenEntries {
+        newest_entries: Vec::from_iter(seen),
+        uptime_ms: 0,
+    };
+    let request = LedgerRequest::Witnessed(seen, client.shard.records.get_id(), request);
     match client
         .shard
         .send_request(NodeId::Agent(BANK.into()), request)
@@ -149,8 +153,11 @@ async fn a_sibling_gets_no_answer_while_a_report_disputes_an_outcome() {
     let shard = &client.shard;
     shard.add_agent(BANK);
     let call_as_sibling = async || {
-        let request =
-            LedgerRequest::Witnessed(Vec::new(), shard.records.get_id(), BankRequest::GetAccount);
+        let request = LedgerRequest::Witnessed(
+            SeenEntries::default(),
+            shard.records.get_id(),
+            BankRequest::GetAccount,
+        );
         let sibling = NodeId::Agent(AgentId {
             bank: BANK,
             index: 1,
@@ -174,5 +181,40 @@ async fn a_sibling_gets_no_answer_while_a_report_disputes_an_outcome() {
         // Its operator has deleted the first agent's file.
         assert!(fetch_entry(&client, None).await.is_some());
         assert!(call_as_sibling().await);
+    }
+}
+
+/// The leader has heard from the worker before the worker sees the lost entry.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_checks_each_entry_that_a_worker_names() {
+    let build_poll = |seen_entry| LedgerRequest::WatchLeader {
+        known_term: 0,
+        wait_ms: 0,
+        seen_entry,
+    };
+    let build_read = |seen_entry| LedgerRequest::WitnessedGroup(seen_entry, GroupRequest::GetGroup);
+    for build_request in [build_poll, build_read] {
+        let client = Client::create().await;
+        let shard = &client.shard;
+        shard.wait_for_voters().await;
+        let kept = fetch_entry(&client, None).await.unwrap();
+        let mut lost = kept;
+        lost.position.index += 1_000_000;
+        for (seen, is_served) in [(kept, true), (lost, false), (kept, false)] {
+            for ledger in REPLICA_INDEXES.map(|index| shard.get_replica(index)) {
+                (ledger.handle_request(NodeId::Worker(WORKER), build_request(Some(seen)))).await;
+            }
+            let read = LedgerRequest::Witnessed(
+                SeenEntries::default(),
+                shard.records.get_id(),
+                BankRequest::GetAccount,
+            );
+            let response = shard.send_request(NodeId::Agent(BANK.into()), read).await;
+            assert_eq!(
+                matches!(response, LedgerResponse::Witnessed(..)),
+                is_served,
+                "{response:?}"
+            );
+        }
     }
 }

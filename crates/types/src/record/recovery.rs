@@ -71,6 +71,9 @@ pub struct ShardCopy {
 pub struct ConsentDetails {
     /// Whether the replica's log was undamaged, so that the copy has each committed entry that it acknowledged.
     pub has_intact_log: bool,
+    /// Whether the operator states that the disk has not returned to earlier contents, which an undamaged log does not show.
+    #[serde(default)]
+    pub is_not_rolled_back: bool,
     /// The removed shards whose import the copy lacks, and whose jobs the operator gives up.
     pub abandoned_shards: BTreeSet<ShardId>,
 }
@@ -244,6 +247,12 @@ impl Recovery {
         (self.consents.iter()).all(|consent| consent.details.has_intact_log)
     }
 
+    /// Returns whether a bank keeps its live jobs only if its agents show that no disk was rolled back.
+    pub fn needs_witnesses(&self) -> bool {
+        self.keeps_live_jobs()
+            && !(self.consents.iter()).all(|consent| consent.details.is_not_rolled_back)
+    }
+
     /// Returns whether all founders have given up the jobs of the removed shard `origin`.
     pub fn abandons_shard(&self, origin: ShardId) -> bool {
         (self.consents.iter()).all(|consent| consent.details.abandoned_shards.contains(&origin))
@@ -269,9 +278,10 @@ impl ClusterRecord {
     /// Returns a hash of `epoch` of `shard` and of its copy, or 0 if that epoch has no recovery.
     pub fn get_recovery_id(&self, shard: ShardId, epoch: u32) -> u64 {
         self.find_recovery(shard, epoch).map_or(0, |recovery| {
-            // The epoch's first entry depends on both.
+            // The epoch's first entry depends on the copy and on these.
             let details = ConsentDetails {
                 has_intact_log: recovery.keeps_live_jobs(),
+                is_not_rolled_back: recovery.keeps_live_jobs() && !recovery.needs_witnesses(),
                 ..ConsentDetails::default()
             };
             let digest = compute_sha256(&build_message(

@@ -84,7 +84,7 @@ impl Shard {
             replica: 0,
         }));
         let response = match wire::decode(&incoming.payload)? {
-            LedgerRequest::Group(request) => {
+            LedgerRequest::WitnessedGroup(_, request) => {
                 let now = self.origin.elapsed();
                 self.ledger.handle_request(now, worker, responder, request);
                 return Ok(());

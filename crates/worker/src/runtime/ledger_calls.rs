@@ -43,7 +43,7 @@ impl LedgerCaller {
     pub(super) fn call_leader(&self, call: LedgerCall, request: GroupRequest) -> PendingCall {
         let client = self.client.clone();
         Box::pin(async move {
-            let reply = client.request(LedgerRequest::Group(request), LEDGER_TIMEOUT);
+            let reply = client.request_as_worker(request, LEDGER_TIMEOUT);
             match reply.await.map(|reply| reply.response) {
                 Ok(LedgerResponse::Group(response)) => {
                     return Some(LedgerResult::Response(call, response));

@@ -42,7 +42,10 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Replicas = RwLock<BTreeMap<ReplicaIndex, Arc<Ledger>>>;
 
-struct InProcessNetwork(ReplicaIndex, Weak<Replicas>);
+/// The caller and the callee of a connection that cannot be opened.
+type BlockedLink = Arc<RwLock<Option<(ReplicaIndex, ReplicaIndex)>>>;
+
+struct InProcessNetwork(ReplicaIndex, Weak<Replicas>, BlockedLink);
 
 impl Network for InProcessNetwork {
     fn call(
@@ -53,6 +56,7 @@ impl Network for InProcessNetwork {
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
         let peer = (self.1.upgrade()).and_then(|replicas| replicas.read().get(&to).cloned());
         let call = peer
+            .filter(|_| *self.2.read() != Some((self.0, to)))
             .map(|peer| tokio::time::timeout(timeout, peer.handle_peer_request(self.0, request)));
         Box::pin(async move {
             match call {
@@ -74,6 +78,7 @@ pub struct Shard {
     /// Applies to the replicas that start afterwards.
     pub id: ShardId,
     pub batch_network: Arc<batch_network::RecordingNetwork>,
+    pub blocked_link: BlockedLink,
     replicas: Arc<Replicas>,
     maintenance_tasks: RwLock<BTreeMap<ReplicaIndex, JoinHandle<Result<(), String>>>>,
     directory: TempDir,
@@ -128,6 +133,7 @@ impl Shard {
             store_stalls: Default::default(),
             id: ShardId(0),
             batch_network: Arc::default(),
+            blocked_link: Arc::default(),
             replicas: Arc::default(),
             maintenance_tasks: RwLock::default(),
             directory: TempDir::new().expect("a temporary directory"),
@@ -154,7 +160,11 @@ impl Shard {
             disk: environment.disk,
             write_lock: self.write_lock.clone(),
         });
-        let network = Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas)));
+        let network = Arc::new(InProcessNetwork(
+            index,
+            Arc::downgrade(&self.replicas),
+            self.blocked_link.clone(),
+        ));
         let (record, topology) = (self.records.get_record(), self.view.read().topology.clone());
         let epochs = ShardEpochs {
             shard: self.id,
@@ -218,6 +228,7 @@ impl Shard {
             );
             let details = bulwark_types::record::ConsentDetails {
                 has_intact_log: true,
+                is_not_rolled_back: true,
                 ..Default::default()
             };
             consents.push(
