@@ -40,3 +40,18 @@ So the worker took up the term under the new recovery ID, and passed both existi
 which takes at most one `RECORD_INTERVAL`. `a_term_that_is_taken_up_at_the_start_of_an_epoch_is_replaced` failed without that.
 
 It did not find, in 200 seeds, that a lost outcome at a previous owner hid a later job. That came from reading the code, and has a test of its own.
+
+## Witnesses, rollbacks and replaced founders
+
+In `--retention`, every request of an agent or a worker names its seen entries, and a report of a loss without a rollback fails the seed. Half of the recoveries omit `--not-rolled-back`.
+Two directed phases follow the earlier ones, in the heir or the other remaining shard.
+
+| Phase | Varies | Finds |
+|---|---|---|
+| Four disks roll back, and the shard is recovered from the fifth | Whether the survivor restarts or pauses, and whether only the agents or only the workers are witnesses | An overwritten survivor, or an answer from the rolled-back log |
+| A founder replaces a machine that still runs with two others, under their former topology | Which replicas, and when | A job that the ended epoch acknowledges |
+
+The model's client has no `WatchLeader` poll, so workers name their entries only in requests. The replaced machine and its replacement never run at once.
+
+With the fixes reverted, four seeds found LEDGER1 four times, LEDGER2 three times, LEDGER3 four times and LEDGER4 twice. They found each ignored kind of witness three times.
+A first version missed LEDGER4, since the survivor's first snapshot after its boot covered lost entries.

@@ -7,6 +7,7 @@ mod authority;
 mod desks;
 mod recovery;
 mod retention;
+mod survivors;
 
 use std::{
     collections::BTreeMap,
@@ -45,7 +46,8 @@ pub enum Changes {
     Growth,
     /// Slots move in any direction, members join and leave, policy versions come into force, and shards recover.
     Mixed,
-    /// The same under retention. Then keys are reused, a replica's catch-up is interrupted, and a shard is retired.
+    /// The same under retention, with witnesses. Then keys are reused, a replica's catch-up is interrupted, a shard is
+    /// retired, and another recovers from a silent rollback and with a replaced founder.
     Retention,
 }
 
@@ -181,6 +183,8 @@ impl Cluster {
         join_all(key_ids.iter().map(|&key_id| self.check_key(key_id))).await;
         if self.changes == Changes::Retention {
             self.check_import_of_undelivered_jobs().await;
+            self.recover_beside_survivors(&draw_keys(KEY_COUNT / 3))
+                .await;
         }
         self.barrier.wait().await;
     }

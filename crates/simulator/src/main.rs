@@ -53,7 +53,7 @@ struct Arguments {
     /// Mix recoveries, slot moves, membership changes, policy rollouts and outdated records in three shards.
     #[arg(long, group = "scenario")]
     mixed: bool,
-    /// Like --mixed, with retention, reused keys, interrupted catch-ups and the import of a retired shard.
+    /// Like --mixed, with retention, witnesses, interrupted catch-ups, an import, a rollback and a replaced founder.
     #[arg(long, group = "scenario")]
     retention: bool,
     /// Print the latencies of a shard of this many groups that loses its leader and coordinators at the peak.

@@ -8,6 +8,7 @@ pub mod network;
 pub mod opening_checker;
 pub mod performance;
 pub mod replicas;
+pub mod witnesses;
 pub mod workers;
 pub mod workload;
 
@@ -38,6 +39,7 @@ use self::{
     lease_checker::LeaseChecker,
     network::Conditions,
     replicas::{Installation, ReplicaHost},
+    witnesses::Witnesses,
     workers::WorkerHost,
     workload::{Books, POLICY_VERSIONS, build_policy},
 };
@@ -80,6 +82,7 @@ pub struct World {
     pub table_id_expiries: Mutex<BTreeMap<GroupId, Timestamp>>,
     pub jobs: Mutex<JobChecker>,
     pub leases: Mutex<LeaseChecker>,
+    pub witnesses: Mutex<Witnesses>,
     /// Whether the banks take no callbacks.
     pub are_webhooks_down: AtomicBool,
     /// The shard that this one imports, once the record has retired it.
@@ -157,6 +160,7 @@ impl World {
             workers: workers.map(WorkerHost::new).collect(),
             table_id_expiries: Mutex::default(),
             jobs: Mutex::default(),
+            witnesses: Mutex::default(),
             are_webhooks_down: AtomicBool::new(false),
             source_world: OnceLock::new(),
             started_at: Instant::now(),
@@ -236,6 +240,7 @@ impl World {
     pub fn crash_process(&self, process: ProcessIndex) {
         self.scheduler.drop_tasks(Some(process));
         self.scheduler.set_paused(process, false);
+        self.witnesses.lock().restart_process(process);
         match process < FIRST_WORKER_INDEX {
             true => self.crash_replica(process),
             false if process >= self.count_servers() => self.get_agent(process).discard_memory(),

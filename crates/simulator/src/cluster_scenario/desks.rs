@@ -20,7 +20,7 @@ use bulwark_types::{
 };
 use futures::future::join_all;
 
-use super::{Changes, Cluster, authority::get_policy_version};
+use super::{Changes, Cluster, authority::get_policy_version, retention::RETENTION_SECONDS};
 use crate::{
     agents::{Agent, REQUEST_TIMEOUT_MS, check_acknowledgement},
     scenario::DEFAULT_TIMEOUT_MS,
@@ -170,14 +170,25 @@ impl Cluster {
     }
 
     /// A shard may reject a job only for other lenders, or after the grace period of its policy version, which a recovery ends.
+    /// After a recovery it also rejects the requests that arrived before.
     fn check_rejection(&self, header: &JobHeader, version: u32, reason: &str) {
         let world = self.get_job_world(header.job_id);
         let (now, recovery_end) = (
             world.get_true_time(),
             self.recovery_ends.lock().get(&world.shard).copied(),
         );
-        if reason.contains("precede a recovery") && recovery_end.is_some() {
-            return;
+        if reason.contains("precede a recovery") {
+            // Retention, like a recovery, can have removed the job of an older request.
+            let retention_end = (self.changes == Changes::Retention)
+                .then(|| now.subtract_ms(RETENTION_SECONDS * 1000));
+            let arrived_at = header
+                .deadline
+                .subtract_ms(DEFAULT_TIMEOUT_MS + world.topology.settings.clock_skew_bound_ms);
+            return assert!(
+                recovery_end.is_some() && Some(arrived_at) < recovery_end.max(retention_end),
+                "P8: job {} arrived after the recovery, and was rejected: {reason}",
+                header.job_id
+            );
         }
         let is_justified = self.records.lock().iter().any(|(record, published_at)| {
             match reason.contains("policy") {

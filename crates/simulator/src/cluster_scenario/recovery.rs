@@ -8,9 +8,10 @@ use bulwark_simulation_runtime::{SimulatedDisk, sleep_ms};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{Digest, ReplicaId},
-    record::{ClusterRecord, FOUNDER_COUNT, ShardCopy},
+    record::{ClusterRecord, ConsentDetails, FOUNDER_COUNT, ShardCopy, SignedRecord},
     testing::derive_tls_key,
     time::Timestamp,
+    topology::Topology,
 };
 use futures::future::join;
 use parking_lot::Mutex;
@@ -27,8 +28,12 @@ const ROUND_COUNT: u64 = 3;
 
 /// One shard's operators.
 pub(super) struct Operators<'a> {
-    cluster: &'a Cluster,
-    world: &'a Arc<World>,
+    pub cluster: &'a Cluster,
+    pub world: &'a Arc<World>,
+    /// The authority's, with the keys of `tls_keys`.
+    pub topology: Topology,
+    /// The key of each replica's newest machine.
+    pub tls_keys: Vec<Vec<u8>>,
     /// Of every epoch and timeline.
     backups: Mutex<Vec<(ShardCopy, DiskImage)>>,
 }
@@ -36,9 +41,17 @@ pub(super) struct Operators<'a> {
 impl<'a> Operators<'a> {
     pub fn new(cluster: &'a Cluster, world: &'a Arc<World>) -> Self {
         let backups = Mutex::default();
+        let derive_key = |replica| {
+            derive_tls_key(ReplicaId {
+                shard: world.shard,
+                replica,
+            })
+        };
         Self {
             cluster,
             world,
+            topology: Topology::clone(&world.topology),
+            tls_keys: Vec::from_iter((0..REPLICA_COUNT as u8).map(derive_key)),
             backups,
         }
     }
@@ -47,11 +60,11 @@ impl<'a> Operators<'a> {
         ShardEpochs {
             shard: self.world.shard,
             record,
-            topology: &self.world.topology,
+            topology: &self.topology,
         }
     }
 
-    fn shuffle_replicas(&self) -> Vec<u8> {
+    pub fn shuffle_replicas(&self) -> Vec<u8> {
         let mut replicas = Vec::from_iter(0..REPLICA_COUNT as u8);
         replicas.shuffle(&mut *self.world.random.lock_rng());
         replicas
@@ -65,7 +78,7 @@ impl<'a> Operators<'a> {
         Vec::from_iter(voters.map(|&replica| self.world.copy_disk(replica).into_backup()))
     }
 
-    async fn store_backup(&self, image: DiskImage) -> ShardCopy {
+    pub async fn store_backup(&self, image: DiskImage) -> ShardCopy {
         let (random, record) = (&self.world.random, self.cluster.get_newest_record());
         let (disk, digest) = (
             SimulatedDisk::new(random.clone()),
@@ -147,50 +160,81 @@ impl<'a> Operators<'a> {
     }
 
     async fn recover_shard(&self, injector: &FaultInjector) {
-        let (world, random, shard) = (self.world, &self.world.random, self.world.shard);
         let replicas = self.shuffle_replicas();
-        let (founders, other_replicas) = replicas.split_at(FOUNDER_COUNT);
-        self.cluster
-            .recovery_ends
-            .lock()
-            .insert(shard, Timestamp(u64::MAX));
+        let founders = &replicas[..FOUNDER_COUNT];
+        self.begin_recovery();
         let copy = self.stop_founders(founders).await;
-        tracing::info!(%shard, ?founders, ?copy, "declaring a recovery");
+        let record = self
+            .declare_recovery(&self.list_disks(founders), &copy)
+            .await;
+        (self.world.jobs.lock()).announce_loss(copy.complete_before, self.world.get_true_time());
+        self.start_epoch(&replicas, &copy, &record, injector).await;
+    }
+
+    pub fn begin_recovery(&self) {
+        (self.cluster.recovery_ends.lock()).insert(self.world.shard, Timestamp(u64::MAX));
+    }
+
+    pub fn list_disks(&self, replicas: &[u8]) -> Vec<(u8, &SimulatedDisk)> {
+        Vec::from_iter(
+            (replicas.iter()).map(|&replica| (replica, &self.world.disks[usize::from(replica)])),
+        )
+    }
+
+    /// Collects the consents of the stopped `founders` to `copy`, and publishes them.
+    pub async fn declare_recovery(
+        &self,
+        founders: &[(u8, &SimulatedDisk)],
+        copy: &ShardCopy,
+    ) -> SignedRecord {
+        let (world, shard) = (self.world, self.world.shard);
+        let indexes = Vec::from_iter(founders.iter().map(|founder| founder.0));
+        tracing::info!(%shard, founders = ?indexes, ?copy, "declaring a recovery");
         let (record, mut consents) = (self.cluster.get_newest_record(), Vec::new());
-        for &replica in founders {
-            let (disk, keys) = (
-                &world.disks[usize::from(replica)],
-                [derive_tls_key(ReplicaId { shard, replica })],
+        let has_witnesses = world.witnesses.lock().is_enabled;
+        let details = ConsentDetails {
+            has_intact_log: true,
+            is_not_rolled_back: !has_witnesses || world.random.draw_bool(0.5),
+            ..Default::default()
+        };
+        for &(replica, disk) in founders {
+            let keys = [&self.tls_keys[usize::from(replica)]];
+            let consent = (self.build_epochs(&record)).leave_epoch(
+                disk,
+                replica,
+                copy,
+                details.clone(),
+                &keys,
             );
-            let details = bulwark_types::record::ConsentDetails {
-                has_intact_log: true,
-                ..Default::default()
-            };
-            let consent = self
-                .build_epochs(&record)
-                .leave_epoch(disk, replica, &copy, details, &keys)
-                .await;
-            consents.push(consent.expect("no founder has a longer log"));
+            consents.push(consent.await.expect("no founder has a longer log"));
         }
-        let record = self.cluster.publish_record(|record| {
-            (record.declare_recovery(shard, &consents, &world.topology))
+        self.cluster.publish_record(|record| {
+            (record.declare_recovery(shard, &consents, &self.topology))
                 .expect("the consents are valid");
-        });
-        world
-            .jobs
-            .lock()
-            .announce_loss(copy.complete_before, world.get_true_time());
+        })
+    }
+
+    /// Restores `copy` at the founders, which are the first of `replicas`, and waits until all serve under `record`.
+    pub async fn start_epoch(
+        &self,
+        replicas: &[u8],
+        copy: &ShardCopy,
+        record: &SignedRecord,
+        injector: &FaultInjector,
+    ) {
+        let (world, random, shard) = (self.world, &self.world.random, self.world.shard);
+        let (founders, other_replicas) = replicas.split_at(FOUNDER_COUNT);
         for &replica in founders {
             let image = self
                 .backups
                 .lock()
                 .iter()
-                .find(|backup| backup.0 == copy)
+                .find(|backup| backup.0 == *copy)
                 .map(|backup| backup.1.clone());
             world.restore_disk(replica, image.expect("the copy is a backup"));
             world.install_record(replica, record.clone());
             let start = self
-                .build_epochs(&record)
+                .build_epochs(record)
                 .start_epoch(&world.disks[usize::from(replica)]);
             start.await.expect("the disk has the declared copy");
         }

@@ -19,7 +19,7 @@ use crate::{
     world::{World, network::CatchUpLimit},
 };
 
-const RETENTION_SECONDS: u64 = 1;
+pub(super) const RETENTION_SECONDS: u64 = 1;
 /// Exceeds a job's timeout, the retention and the interval at which a leader enforces it.
 const DELETION_TIME_MS: u64 = DEFAULT_TIMEOUT_MS + 7000;
 /// A fetch without an answer fails after this time.
@@ -130,6 +130,7 @@ impl Cluster {
     pub(super) fn enable_retention(&self) {
         for world in &self.worlds {
             world.jobs.lock().has_retention = true;
+            world.witnesses.lock().is_enabled = true;
             for installation in &world.installations {
                 let mut installation = installation.lock();
                 let settings = &mut Arc::make_mut(&mut installation.topology).settings;
@@ -141,13 +142,13 @@ impl Cluster {
         heir.source_world.get_or_init(|| source.clone());
     }
 
-    fn set_webhooks_down(&self, are_down: bool) {
+    pub(super) fn set_webhooks_down(&self, are_down: bool) {
         for world in &self.worlds {
             world.are_webhooks_down.store(are_down, Ordering::Relaxed);
         }
     }
 
-    async fn submit_keys(&self, key_ids: &[JobId]) {
+    pub(super) async fn submit_keys(&self, key_ids: &[JobId]) {
         let submit_later = async |(index, &key_id): (u64, _)| {
             sleep_ms(20 * index).await;
             self.submit_key(key_id).await

@@ -73,8 +73,14 @@ impl LedgerClient {
         replica: ReplicaIndex,
         request: &LedgerRequest,
     ) -> Option<LedgerResponse> {
-        let node = self.node;
-        let request = wire::encode(request);
+        let (node, witnesses) = (self.node, &self.world.witnesses);
+        let is_witness = witnesses.lock().is_enabled;
+        let request = match is_witness {
+            true => {
+                wire::encode(&(witnesses.lock()).build_request(node, self.process, request.clone()))
+            }
+            false => wire::encode(request),
+        };
         if let (Some(corrupted), Some(ledger)) = (
             self.world.corrupt_message(&request),
             self.world.get_ledger(replica),
@@ -91,7 +97,11 @@ impl LedgerClient {
             .world
             .call_replica(self.process, replica, request, handle)
             .await?;
-        Some(wire::decode(&response).expect("a response decodes"))
+        let response = wire::decode(&response).expect("a response decodes");
+        Some(match is_witness {
+            true => witnesses.lock().observe_response(node, response),
+            false => response,
+        })
     }
 
     /// Gives the newer of their records to this client and to `replica`.

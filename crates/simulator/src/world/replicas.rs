@@ -245,7 +245,8 @@ impl World {
 
     /// Runs the replica in the epoch of its disk, and restarts it with an empty one once that has ended.
     async fn run_replica(self: Arc<Self>, replica: ReplicaIndex, records: RecordStore) {
-        let (shard, topology, record) = (self.shard, &*self.topology, &records.get_record());
+        let installed = self.installations[usize::from(replica)].lock().clone();
+        let (shard, topology, record) = (self.shard, &*installed.topology, &records.get_record());
         let epochs = ShardEpochs {
             shard,
             record,
