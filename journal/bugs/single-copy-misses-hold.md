@@ -69,8 +69,6 @@ Each pair's second history is an expected failure in `losses.rs`, whose name sta
 | With two shards, refuse new holds or a restart during an outage | Sound, but it stops lending during a single fault, in order to survive a restore that the manual forbids. Tests of 28eb9ef9 require both. |
 | After a recovery, ask for `DELETE /v1/lost-holds` whenever some agent has restarted or lost its file | Sound, but every recovery after a power loss would then stop all approvals until all 60 banks had acted |
 | A third copy at the workers or at other banks | It would close both, and is a new protocol |
-A model that had not written these pairs reviewed them for KL5, and agrees. In each, the hold exists only on disks that are lost or down, so a vote could only wait for them. Other banks see the check, but neither its hold nor that hold's end, and can lie.
-The first pair has an alternative that loses nothing: a restarted sole agent waits for both shards. It makes a bank missing at each restart during a shard's outage, which the table above rejects. The second has none.
 
 ## Claims that count too long
 

@@ -230,6 +230,7 @@ fn page_of_a_recovered_table_shows_which_entries_the_backup_has_had() {
     scenario.apply_command(Command::StartEpoch {
         recovery_id: 9,
         keeps_live_jobs: false,
+        needs_witnesses: false,
     });
     write_large_entries(&mut scenario.log, 3..5);
     let request = HoldSync {
