@@ -8,7 +8,7 @@
 
 **Fix.** An epoch assumes that only if its copy can lack a committed entry: a log was damaged, a founder has not excluded a rollback, or a witness has reported one for that bank.
 
-**Test.** `epoch_whose_copy_has_every_write_fences_no_sibling`.
+**Test.** `epoch_whose_copy_has_every_write_fences_no_sibling`. The tester's script passes.
 
 **What stays.** In the other recoveries the share is required. The absent agent needs only one shard to contribute within its own share, and the lost entries can have had that write.
 

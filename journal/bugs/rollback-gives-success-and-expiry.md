@@ -18,7 +18,7 @@ Asking the bank's agents for a confirmation, as [a recovery now does](intact-rec
 
 | Hole | Fix |
 |---|---|
-| A replica checked only the first entry that a worker named after that replica's boot. One that was paused through the lost entries, and then led the rolled-back majority, never checked. | It keeps each named entry that it has not applied, one for each term. A client renews its polls when a replica fails, so the entry arrives while the majority restarts. |
+| A replica checked only the first entry that a worker named after that replica's boot. One that was paused through the lost entries, and then led the rolled-back majority, never checked. On processes, it delivered a success and then an expiry. | It keeps each named entry that it has not applied, one for each term. A client renews its polls when a replica fails, so the entry arrives while the majority restarts. The same script then gets 503. |
 | A worker's first answer from the new leader replaced its lost entry, even if only a follower had been told | Each request of a worker names its entry, and the leader checks it before it answers |
 
 **Tests.** `a_leader_from_before_a_rollback_reports_a_workers_lost_entry`, `a_leader_checks_each_entry_that_a_worker_names`, `the_failure_of_a_replica_makes_the_client_name_its_newest_entry_to_the_others`, `a_running_worker_keeps_a_rollbacks_expiry_from_a_sibling` and `a_sibling_gets_no_answer_while_a_report_disputes_an_outcome`. `a_rollback_without_a_running_witness_gives_no_second_result` is an expected failure. The test with a running worker was seen to fail on 28eb9ef9.
