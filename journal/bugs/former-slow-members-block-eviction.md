@@ -18,3 +18,5 @@ so none could replace it. Finding a member slow now ends the guests' penalties.
 and it was found after 1.5 s: three reports are needed, and followers time each other only every 250 ms. Heartbeats now go every 50 ms on all links while only three members are not slow.
 With the script's trigger, four of five clusters had refusals before, and none of five after. The slowest check still takes 1.1 to 1.5 s.
 `third_slow_member_is_found_as_soon_as_a_slow_coordinator_would_be` failed without it. It costs such a group 190 small messages a second.
+
+The script needs four idle cores. Beside four other clusters it once had 27 expiries and 130 refusals in 500 checks, which was not traced. The same build then passed it twice on cores without them.

@@ -28,3 +28,21 @@ At 1% loss and 20 ms, the modelled congestion windows carry 56 Mbit/s between tw
 45% of the stock for good, and the two false ones are [C15](slow-worker-links-expire-jobs.md). The polls have no part in it.
 
 **Test.** `lossier_members_of_a_lossy_network_are_replaced_and_return` in `crates/simulator/tests/slow.rs` is expected to fail at the seat. A refusal does not satisfy its mark.
+
+## A second attempt (KD6)
+
+Since [kings allow for a queue](../uniformly-full-links.md), 15 of 16 seeds fail at the seat. In three of them the members were evicted after 3.7 to 8.6 s. These changes were tried, each on seeds 0 to 5, and none was kept:
+
+| Change | Passed | Kept the seat | Passed a trial | Refused a job | Uniformly full links at 20, 30 and 40 Mbit/s |
+|---|---|---|---|---|---|
+| A late seat need not exceed the time of the king's own queue | 2 | 2 | 0 | 2 | Each evicted a healthy member |
+| Two witnesses instead of three | 1 | 3 | 0 | 2 | Not run |
+| Both | 2 | 0 | 3 | 1 | Not run |
+
+So the evidence that finds this member sooner also evicts healthy ones, and a trial is too light to keep it out. The transport's counts of lost segments would tell the two cases apart. An [earlier detector](../worker-lateness.md) used them, and was not rebuilt.
+
+## Why `lossy_network_changes_no_committee` depends on its seed
+
+It is the scheduler's cold start. Three of the seeds 0 to 23 fail, each by a refusal 0.6 to 1 s after the shard's first check, with a nearly full stock.
+The window then has 7 to 15 rows, and 12 to 22 wait. The measured delay has risen to over 340 ms from about 116, which fits one retransmission timeout of 220 ms among so few rows.
+Any change of timing moves those timeouts to other seeds. No fix was tried.
