@@ -19,3 +19,5 @@ Two restarts in the first 3.5 s also still waited for the disk.
 
 With the new timing, seed 15 of `random_absences_keep_every_invariant` filled a disk during a replica's boot. The start failed, as it must, and the simulator took that for a violation. It now treats it like a running replica's stop on a full disk.
 A variant that answered probes without any wait gave a second election in one run of `a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow`. Its cause was not traced.
+
+Seeds 20 to 219 of the four random replication tests ran afterwards. Four seeds overflowed a subtraction, since the simulator reset its count of sent bytes when it healed the links. A process's count never decreases, and the model's no longer does. They then passed.

@@ -67,6 +67,7 @@ pub struct Conditions {
     pub is_data_loss_accepted: bool,
     /// If set, it replaces the delays above.
     pub links: Option<Links>,
+    pub peak_sent_byte_counts: [u64; 5],
     pub filter: Option<Filter>,
     pub message_count: u64,
 }
@@ -187,8 +188,12 @@ impl Network for SimulatedNetwork {
     }
 
     fn count_sent_bytes(&self) -> u64 {
-        (self.0.conditions.lock().links.as_ref())
-            .map_or(0, |links| links.sent_byte_counts[usize::from(self.1)])
+        let (conditions, index) = (&mut *self.0.conditions.lock(), usize::from(self.1));
+        // Removing the links resets their counters, and a process's count never decreases.
+        let count = (conditions.links.as_ref()).map_or(0, |links| links.sent_byte_counts[index]);
+        let peak = &mut conditions.peak_sent_byte_counts[index];
+        *peak = count.max(*peak);
+        *peak
     }
 
     fn count_segments(&self, to: ReplicaIndex) -> SegmentCounts {
