@@ -114,6 +114,9 @@ The first window has one special case instead of two. Six rows for every group w
 | A refused bank's overdue rows never go before other banks | 80 more runs had late 429s |
 | Longer intervals while background rows wait | Up to 10 points more of the spare capacity where links bind, and up to 39 fewer where workers do |
 
+On seeds 301 to 310, nearly the final code met the requirements on late jobs of the overload and recovery tests with seven seeds. The others had 3% late after a fivefold slowdown of the leader's link (twice), 1.01% on a shard of 4 jobs/s, and 0.21% with two agents.
+Five seeds had bursts whose rates differed by 5 to 7.5%. The scheduler has not become smaller.
+
 ## Not solved
 
 | Case | Cause |

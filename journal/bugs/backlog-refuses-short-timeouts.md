@@ -11,3 +11,5 @@
 **Test.** `backlog_with_long_timeouts_costs_a_small_bank_nothing` (99% refused without the fix), and `slow_lease_refuses_no_later_row_of_an_idle_shard`, which was not run without it. On processes the small banks got all 201 verdicts.
 
 **Cost.** While such timeouts are in use, an overloaded shard has smaller batches: about 15% less goodput in the model.
+
+**Open.** In one later run on a busy host, the small banks got 22 refusals and 2 expiries in 201 checks. It was not traced.
