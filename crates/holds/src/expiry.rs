@@ -40,10 +40,17 @@ impl ClockReading {
     /// Both readings must be extrapolated to the same instant, or `previous` to an earlier one.
     fn close_gaps(mut self, previous: &Self) -> Self {
         let age_ms = self.extrapolated_time.get_ms_since(self.clock.time);
-        (self.clock).merge_previous(
-            &previous.clock,
+        let (start, end) = (
+            previous.clock.time,
             previous.extrapolated_time.subtract_ms(age_ms),
         );
+        // If the gaps are longer than the agent has measured, they can contain a step anywhere. A sibling may then close
+        // other parts of them for the same time, so only what the agent can have counted is closed.
+        let end = match self.clock.time.get_ms_since(end) > MAX_EXTRAPOLATION_MS {
+            true => end.min(start.add_ms(MAX_EXTRAPOLATION_MS)),
+            false => end,
+        };
+        self.clock.merge_previous(&previous.clock, end);
         self
     }
 

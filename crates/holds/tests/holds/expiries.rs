@@ -236,3 +236,23 @@ fn hold_ends_in_time_while_its_shard_is_stopped() {
         assert_eq!(cents, 0);
     })
 }
+
+#[test]
+fn siblings_count_a_stop_once_if_its_gap_also_contains_a_step() {
+    run_world(0, 2, 1, async |world| {
+        place_hold(world).await;
+        sleep_ms(2000).await;
+        world.agents.borrow_mut()[1].keeps_boot = true;
+        world.crash_agent(1);
+        let stepped_at = world.get_time();
+        world.skip_time(120_000);
+        report_gap(world, 0, stepped_at);
+        sleep_ms(9000).await;
+        report_gap(world, 0, stepped_at);
+        world.restart_agent(1);
+        sleep_ms(2000).await;
+        for index in [0, 1] {
+            assert_eq!(world.get_process(index).count_cents(0).await, Some(700));
+        }
+    })
+}
