@@ -57,6 +57,10 @@ An independent recorder of clients found no violation in two runs under faults, 
 After the [two steps of a funding](bugs/funding-near-expiry-leaves-gap.md) and the [stored clocks](bugs/gap-revives-expired-holds.md), 700 further seeds passed in each of the model's five modes. The recorder found no violation in one run under faults,
 with 1,079 jobs, 267 fundings and a retention of 20 s. The model has no gaps of the clocks, so only `expiries.rs` tests those.
 
+At 2cc4919d, 10,000 seeds passed in each of the four modes. The two later commits change only how the clocks' gaps are closed, and passed 120. The fifth mode is gone, since outcomes no longer depend on the retention.
+One patch for each cause failed 10, 109, 22 and 24 of 120 seeds, and 5 of 24. The recorder showed [holds that ended late](bugs/gap-revives-expired-holds.md), and after that fix no violation in two runs with 2,500 jobs, also without its allowance
+for a sibling during an outage. Neither run was repeated after the two later commits. The cost of storing every outcome was not measured.
+
 ## Cost
 
 Checks with a hold, at 20 checks/s: four banks with two agents each, two shards, and a 20 ms round trip, on four cores of a busy host. The runs alternated. 28eb9ef9 was a release build and the new code a dev build, so the change is an upper bound.
