@@ -55,3 +55,5 @@ The model's client has no `WatchLeader` poll, so workers name their entries only
 
 With the fixes reverted, four seeds found LEDGER1 four times, LEDGER2 three times, LEDGER3 four times and LEDGER4 twice. They found each ignored kind of witness three times.
 A first version missed LEDGER4, since the survivor's first snapshot after its boot covered lost entries.
+
+Seeds 0 to 299 of `--retention` have passed with these phases, on three successive builds, and none has failed. The required 10,000 take about 47 CPU-hours, with a flat profile, and have not been run.

@@ -51,4 +51,4 @@ A model that wrote none of the changes read every changed, removed or newly mark
 The other repairs have not been made. Three later changes of tests had no second reader:
 [the rollback tests' further check](bugs/tests-worker-saw-no-lost-entry.md), [the lost job's repeat](bugs/request-outlasts-recovery.md), and the new entry of `known_misses.rs`.
 
-The simulator's `check_rejection` has since been repaired: the request must precede the recovery's end, or be older than the retention.
+The simulator's `check_rejection` has since been repaired: the request must precede the recovery's end, or be older than the retention. `a_lossy_leader_does_not_return_with_any_seed` has passed its former range, seeds 174 to 999.
