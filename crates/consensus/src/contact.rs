@@ -34,6 +34,8 @@ pub(crate) struct Contacts {
     first_request_at: Option<Instant>,
     /// The sender and the arrival time of the last replication request.
     last_request: Option<(Vote, Instant)>,
+    /// The time from that sender's first request to its last.
+    leader_age: Duration,
     /// The arrival times of the newest requests that followed half an `election_timeout` of silence.
     late_requests: VecDeque<Instant>,
     lateness: RecentPeak<{ LATE_REQUEST_LIFETIME.as_secs() }>,
@@ -96,14 +98,20 @@ impl Contacts {
         self.first_request_at.get_or_insert(now);
         let previous = self.last_request.replace((vote, now));
         let Some((_, previous_time)) = previous.filter(|(previous, _)| *previous == vote) else {
+            self.leader_age = Duration::ZERO;
             return;
         };
         let gap = now - previous_time;
+        self.leader_age += gap;
         self.record_lateness(gap.saturating_sub(config.get_heartbeat_interval()));
         if gap > config.election_timeout / 2 {
             self.late_requests.push_front(now);
             (self.late_requests).truncate(LATE_REQUESTS_PER_STEP * MAX_STEP_COUNT);
         }
+    }
+
+    pub fn get_leader_age(&self) -> Duration {
+        self.leader_age
     }
 
     /// Records that a request of the leader, or a timer of this replica, came `lateness` after its time.

@@ -129,16 +129,16 @@ fn check_digit_groups(
     delimiter: u8,
 ) -> anyhow::Result<()> {
     for (names, fields) in columns.windows(2).zip(reader.fields.windows(2)) {
-        let (head, tail) = (fields[0].bytes.trim_ascii_start(), fields[1].bytes);
+        let (head, tail) = (String::from_utf8_lossy(fields[0].bytes), fields[1].bytes);
+        // A space in a legacy encoding is a replacement character here.
+        let head = head.trim_start_matches(|character| !matches!(character, '1'..='9' | 'A'..='z'));
         let group_length = tail.iter().take_while(|byte| byte.is_ascii_digit()).count();
         let is_split_amount = delimiter == b','
             && names.iter().any(|name| name.ends_with("_cents"))
             && fields.iter().all(|field| !field.is_quoted)
-            && matches!(head, [b'1'..=b'9', ..] | [b'+', _, ..])
-            && head.len() <= 3 + usize::from(head[0] == b'+')
-            && head[1..].iter().all(u8::is_ascii_digit)
-            && (group_length == 3 || (group_length == 2 && head.len() <= 2))
-            && matches!(tail.get(group_length), None | Some(b'.' | b' '));
+            && (1..=3).contains(&head.len())
+            && head.bytes().all(|byte| byte.is_ascii_digit())
+            && (group_length == 3 || (group_length == 2 && head.len() <= 2));
         ensure!(
             !is_split_amount,
             "{} and the next cell also read as one amount; remove its separators, or quote one of the two cells",
@@ -245,6 +245,9 @@ mod tests {
             "b-1,650000,2,500,9000",
             "b-1,650,000,2500000,48000",
             "b-1,650000,4,80,000",
+            "b-1,650000,0,\u{a0}480,000\u{a0}",
+            "b-1,650000,0,0480,000",
+            "b-1,650000,0,480,000kr",
         ] {
             let message = format!("{:#}", parse_row(row).expect_err(row));
             assert!(message.contains("also read as one amount"), "{message}");

@@ -76,7 +76,7 @@ fn a_leader_failure_interrupts_writes_for_at_most_500_ms() {
 /// One election takes three writes at the candidate and two at a voter. The first entry and the client's follow.
 #[test]
 fn a_leader_failure_on_slow_disks_costs_only_their_writes() {
-    for latency_ms in [100, 300] {
+    for latency_ms in [100, 300, 500] {
         let measure = |seed| {
             simulate(seed, |world| async move {
                 set_round_trip(&world, 20);
