@@ -102,7 +102,40 @@ and the final limit on handshakes has none. Holds, an MTU of 1,500, and four tim
 **Question.** With two agents for each bank and one starved agent machine, what breaks at a cold start, after dropped connections, after a stall, and at two and four times the capacity?
 Does reopening the links between banks gradually end the storm of handshakes? And do holds work on separate machines? One machine cannot starve the agents alone, and its shared cores hid the storm.
 
+The seventh series has the results beside its own. Reopening eight links a second [gained nothing](bugs/handshake-storm-sustains-itself.md). The load generator refused both runs with holds. The series took 23 core-hours.
+
 ## Seventh series: one shard
 
 **Question.** In three alternating runs of each build: what is the capacity beside a starved agent machine, and the latency with two agents for each bank?
 And do the scheduler's repairs and one key confirmation a second change the sixth series' misses?
+
+The build is 2cc4919d, without link-time optimization. The layout is the same, with AVX-512.
+
+| Three alternating runs | 28eb9ef9 | 2cc4919d |
+|---|---|---|
+| Goodput of 4,000/s offered for 20 s at 2 ms, with one agent machine held to a third | 1,802, 1,543 and 1,395/s | 1,434, 2,249 and 1,653/s |
+| In those runs: late, expired, incomplete | 164, 320, 267 | 374, 0, 0 |
+| The further time that the hypervisor withheld from that machine | 2, 7 and 14% | 12, 3 and 9% |
+| p50 at 500/s and 20 ms, with one agent for each bank | 221, 219 and 209 ms | 224, 223 and 228 ms |
+| The same with two agents | 451, 263 and 356 ms | 234, 251 and 229 ms |
+| Two agents against one | 2.04, 1.20 and 1.70 times | 1.04, 1.12 and 1.00 times |
+
+- **The target for two agents, 1.3 times, is met in each run.**
+- **The target for a starved machine, 1.5 times, is missed:** the medians give 1.07. That machine is 3% idle, and casts every last vote, so its CPU time for each row is the limit. The goodput follows the withheld time more than the build.
+- **On these quiet machines, one agent for each bank is no faster than in 28eb9ef9.** The gain on 400 workers came from contention, which this shard did not have.
+
+With two agents for each bank and the starved machine, one run each:
+
+| Case | Target | 35abc596, in the sixth series | 2cc4919d |
+|---|---|---|---|
+| Refused in the first 10 s of a cold start at 500/s | Under 1% | 16% and 0% | 9% and 0% |
+| Last second with a refusal, after all replicas stood still for 3 s | The third | The second | The second |
+| The same after dropped connections | The third | None was without, in 15 s | The tenth, and the fourth without a starved machine |
+| Goodput of 2,400 and 4,800/s offered | 95% of the capacity, which was not measured alone | 576 and 599/s | 694 and 815/s |
+| On time of the admitted checks in those runs | 99.9% | 91.0 and 90.0% | 94.9 and 93.9% |
+
+None of the overloaded runs' checks expired: they were decided in time, and reached the desk late. The starved machine also runs a sixth of the desks, which probably explains that; the reports do not split it by bank.
+The others miss because that machine is saturated at the peak itself, so no [further work](bugs/handshake-storm-sustains-itself.md) fits.
+
+**Holds** ran with all agents on one machine, since their checker needs all banks in one load process. At 150 checks/s with a hold each, and two replicas killed, all 3,067 were on time and right.
+The run's 627 racing checks got 422, since their IDs do not fit the format of `several_machines.py`. So races have still not run on separate machines. The series took 62 core-hours.
