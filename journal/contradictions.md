@@ -4,10 +4,10 @@ An independent model listed them. Where the stronger statement is a promise of t
 
 | Number | Subject | Result |
 |---|---|---|
-| 1 | What removes a job | P1 names the forced removal too. A [restored heir](bugs/restored-heir-loses-removed-shard.md) no longer loses the shard. |
-| 2 | Pauses break only P8 | The assumptions name `book switch`, since [no fix exists](hidden-debt-third-attempts.md) for a plain rename. Three lost leases are a known issue. |
+| 1 | What removes a job | Open: P1 stays, and the forced removal is a known issue. A [restored heir](bugs/restored-heir-loses-removed-shard.md) no longer loses the shard. |
+| 2 | Pauses break only P8 | The promise stays. A [plain rename](hidden-debt-third-attempts.md) and three lost leases are known issues. |
 | 3 | A terminal state never changes | The assumptions say what three rolled-back disks and a lost root secret cost. The second result is a known issue. |
-| 4 | Ways to opt out of P11 | P11 lists all eight. |
+| 4 | Ways to opt out of P11 | Open: P11 stays, and the five further settings are a known issue. |
 | 5 | Every committed change counts | The statement names its mode and limits. |
 | 6 | Either agent can fail | The promise stays, with a link to its known issues. |
 | 7 | One hold counts the other | The statement names the loss of every copy. The wrong declines are fixed, or known issues. |
@@ -30,3 +30,5 @@ An independent model listed them. Where the stronger statement is a promise of t
 | 24 | Every format has a version | The statement covers those without one. |
 | 25 | `Retry-After` and a stopped agent | The promise stays: see [the bug](bugs/restart-forgets-retry-after.md). |
 | 26 | Bytes for each loan, and the time to an exclusion | All pages have the measured 60 and 140 bytes. The exclusion starts after 1.5 s, and its two commits have ended after 2 s. |
+
+The first settlement of 1, 2 and 4 added those exceptions to the guarantees. A second model found that this weakened them, so it was undone.

@@ -245,6 +245,8 @@ def test_command_that_is_killed_at_any_write_can_be_repeated(cluster: Path, comm
         assert status == -signal.SIGKILL
         assert authority.run_command(command) in (0, 1), number
         assert authority.describe_state() in accepted_states, number
+        for steps in filter(lambda steps: command in steps[:-1], CHANGES):
+            authority.copy_and_run(*steps[steps.index(command) + 1 :]).check_usability("renew")
         authority.check_usability(command)
 
 

@@ -21,3 +21,5 @@
 **Test.** `split_amount_is_refused_in_a_row_that_omits_a_cell`. On processes, the row was approved before, and is refused now.
 
 **Cost.** A true amount below $10 before a cell of three digits needs quotes. An unquoted decimal comma, as in `4800,50` before an omitted `reference`, equals a correct row, and stays undetected.
+
+A later independent model tester passed that check with a no-break space, a leading zero and a suffix such as `kr`. It now ignores what precedes the first group and follows the second. The same test has those rows.

@@ -62,9 +62,7 @@ fn compute_follower_timeout(shared: &Shared, vote: Vote, backoff_factor: u32) ->
         let write_duration = 2 * shared.estimate_ballot_write_duration();
         timeout = timeout.max(config.election_timeout * backoff_factor + write_duration);
     } else {
-        // Its winner is silent until this replica has stored the first entry.
-        let leader_age = shared.contacts.lock().get_leader_age();
-        timeout += (shared.estimate_ballot_write_duration()).saturating_sub(leader_age);
+        timeout += shared.estimate_first_entry_delay();
     }
     if shared.latencies.lock().is_slow() {
         // The others go first, even with the longest timeout that one late request gives them.

@@ -190,6 +190,12 @@ impl Shared {
         3 * (self.write_queue.get_last_write_duration()).min(self.config.get_stall_timeout())
     }
 
+    /// Returns how long a new leader can still be silent, because it waits for this replica to store its first entry.
+    pub fn estimate_first_entry_delay(&self) -> Duration {
+        let leader_age = self.contacts.lock().get_leader_age();
+        (self.estimate_ballot_write_duration()).saturating_sub(leader_age)
+    }
+
     /// Returns how long a candidate can take from its pre-vote to its request for votes.
     pub fn get_candidate_timeout(&self) -> Duration {
         self.get_base_timeout() + self.estimate_ballot_write_duration()

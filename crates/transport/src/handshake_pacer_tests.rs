@@ -126,7 +126,7 @@ async fn lost_connections_to_other_banks_reopen_gradually_and_refute_no_keys() {
 
     let mut listeners = Vec::from_iter(peers.iter().map(|&peer| cluster.get_listener(peer)));
     let mut sockets = Vec::new();
-    for expected_count in 1..=3 {
+    for expected_count in 1..=peers.len() {
         run_other_tasks().await;
         // The paused clock's timers have a resolution of 1 ms.
         advance(Duration::from_millis(1)).await;
@@ -136,12 +136,14 @@ async fn lost_connections_to_other_banks_reopen_gradually_and_refute_no_keys() {
             socket.map(|socket| sockets.push(socket)).is_none()
         });
         assert_eq!(sockets.len(), expected_count);
-        for &peer in &peers {
+        // The handshakes of the accepted sockets get no answer, and fail after their timeout.
+        for &peer in peers.iter().filter(|_| expected_count <= 3) {
             assert!(!network.has_outbound_connection(peer, Channel::Agent));
             assert!(network.has_confirmed_keys(peer, Channel::Agent));
         }
         advance(IDLE_RECONNECT_INTERVAL).await;
     }
+    assert_eq!(listeners.len(), 0);
 }
 
 #[tokio::test]
