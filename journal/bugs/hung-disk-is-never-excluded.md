@@ -21,3 +21,6 @@ With the new timing, seed 15 of `random_absences_keep_every_invariant` filled a 
 A variant that answered probes without any wait gave a second election in one run of `a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow`. Its cause was not traced.
 
 Seeds 20 to 219 of the four random replication tests ran afterwards. Four seeds overflowed a subtraction, since the simulator reset its count of sent bytes when it healed the links. A process's count never decreases, and the model's no longer does. They then passed.
+
+A further independent model tester found a regression of that change. The hung replica counted as present, so a pause of 3 s excluded a healthy one, and the next crash stopped the shard.
+Each message again says whether its sender's disk has hung, and no exclusion starts while one has. The test is `no_replica_is_excluded_beside_one_with_a_hung_disk`, which was not run without the fix.

@@ -148,7 +148,11 @@ fn select_exclusion_step<R: Send + 'static>(
         }
     }
     let applied = shared.log.lock().applied;
-    let has_majority = planned != Exclusion::None || applied.last_log_id > absences.start_log_id;
+    // The other four must all acknowledge, or the exclusion leaves the shard no tolerance for a failure.
+    let has_stalled_disk = (absences.missed_counts.iter())
+        .any(|(&index, &count)| count == 0 && shared.get_peer_state(index).is_disk_stalled);
+    let has_majority = planned != Exclusion::None
+        || (applied.last_log_id > absences.start_log_id && !has_stalled_disk);
     let next = planned.select_next(&absences.missed_counts);
     (applied.exclusion == planned && has_majority && next != planned).then_some(next)
 }

@@ -48,6 +48,8 @@ pub(crate) struct RecoveryState {
 pub(crate) struct PeerState {
     /// Why the peer cannot share this replica's log.
     pub fence: Option<Fence>,
+    /// Whether it refuses entries until a write to its log ends.
+    pub is_disk_stalled: bool,
     /// The replicas that answer its probes.
     pub reachable_mask: u8,
 }
@@ -187,7 +189,10 @@ impl Shared {
     /// Returns how long a replica with this one's disk can take to store a ballot: the write in progress,
     /// that of [`crate::election::raise_ballot`], and its own.
     pub fn estimate_ballot_write_duration(&self) -> Duration {
-        3 * (self.write_queue.get_last_write_duration()).min(self.config.get_stall_timeout())
+        // A stall of the process lengthens a write too, and has its own allowance.
+        let duration = (self.write_queue.get_last_write_duration())
+            .saturating_sub(self.latencies.lock().timer_lateness.get_peak());
+        3 * duration.min(self.config.get_stall_timeout())
     }
 
     /// Returns how long a new leader can still be silent, because it waits for this replica to store its first entry.

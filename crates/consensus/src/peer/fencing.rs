@@ -32,6 +32,7 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
         reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
         identity: shared.config.identity,
         is_diverged,
+        is_disk_stalled: shared.is_disk_stalled(shared.config.get_disk_timeout()),
         membership: lock_members(shared).newest.clone(),
         incarnations,
         lineage: None,
@@ -48,6 +49,7 @@ pub(super) fn record_trailer(
     let state = PeerState {
         fence: (is_foreign.then_some(Fence::Foreign))
             .or(trailer.is_diverged.then_some(Fence::Diverged)),
+        is_disk_stalled: trailer.is_disk_stalled,
         reachable_mask: trailer.reachable_mask,
     };
     let previous = shared.peer_states.lock().insert(index, state);

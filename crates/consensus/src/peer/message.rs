@@ -80,6 +80,8 @@ pub(super) struct Trailer {
     pub incarnations: Vec<u64>,
     /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].
     pub is_diverged: bool,
+    /// A write to the sender's log has exceeded the disk timeout, so it refuses entries.
+    pub is_disk_stalled: bool,
     /// The replicas that answer the sender's probes.
     pub reachable_mask: u8,
     /// See [`crate::latency::Latencies::queueing_delay`].

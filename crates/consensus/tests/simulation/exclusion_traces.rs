@@ -123,6 +123,24 @@ fn a_replica_whose_disk_has_hung_completes_a_majority_afterwards() {
     }
 }
 
+#[test]
+fn no_replica_is_excluded_beside_one_with_a_hung_disk() {
+    for seed in 0..6 {
+        simulate(seed, |world| async move {
+            let (_, [hung, paused, crashed, _]) = world.converge_shard().await;
+            stall_disk(&world, hung);
+            world.write_until_acknowledged().await;
+            sleep_ms(DISK_TIMEOUT_MS + EXCLUSION_MS).await;
+            world.scheduler.set_paused(paused, true);
+            sleep_ms(2 * EXCLUSION_MS).await;
+            world.crash_replica(crashed);
+            world.scheduler.set_paused(paused, false);
+            sleep_ms(500).await;
+            world.write_until_acknowledged().await;
+        });
+    }
+}
+
 /// Two peers that forget an incarnation could both count the superseded process after their restart.
 #[test]
 fn a_recovery_needs_three_peers_that_store_its_incarnation() {
