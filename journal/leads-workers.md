@@ -18,7 +18,7 @@ The tests use the worker's state machine in virtual time, unless a row names pro
 
 | Lead | Outcome | Test |
 |---|---|---|
-| A guest never frees another group's generator | Real. It kept up to two for each group of its shard, with their keys and unfinished batches. It now drops them 1 s after the group's last request and message. Its share of a worker's memory was not measured. | `former_guest_keeps_no_generator` |
+| A guest never frees another group's generator | Real, and open. It keeps up to two for each group of its shard, whose memory was not measured. Dropping them after 1 s of silence was undone: an independent model tester paused a group for 1.5 s, whose next batch then stalled and cost its healthy guests their seats. The guest must tell the coordinator. | `former_guest_keeps_no_generator` |
 | A restart during a member's trial marks the new boot as slow | Real if the restart is faster than a suspicion, and it cost the member 10 s. A trial is now evidence only about the boots that it has seated. | `restart_during_a_trial_does_not_make_the_new_boot_slow` |
 | Two members that are 35 ms further away never become ready | Real, and the intended eviction: they hold no blocks, and no job is late. Seating them would let a delay of that size slow every lease, which is why [heartbeats are timed](worker-lateness.md#hedging). `/readyz` now names the cause, and the manual the limit. | `two_distant_members_are_unready_for_that_cause_and_delay_no_job` |
 | [STALL10](bugs/restart-of-third-policy-holder.md) with a key instead of a policy | Refuted: its fix covers both | `restart_of_the_third_member_with_a_banks_key_costs_a_job_one_lease` |

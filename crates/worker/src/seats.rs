@@ -81,8 +81,6 @@ struct SeatState {
     waits: BatchWaits,
     /// The members whose first message this worker has acknowledged as a guest.
     acknowledged_seats: MemberSet,
-    /// When the newest message of the epoch arrived.
-    activity_time: Duration,
 }
 
 /// The messages of guests in epochs that no member of the group has named yet, with their senders.
@@ -126,20 +124,6 @@ impl Seats {
     pub(crate) fn stop_generators(&mut self, group: GroupId, first_epochs: [EpochId; 2]) {
         for (&(_, slot), state) in self.states.range_mut((group, false)..=(group, true)) {
             if state.plan.epoch < first_epochs[usize::from(slot)] {
-                (state.generator, state.waits) = Default::default();
-            }
-        }
-    }
-
-    /// Stops the epochs of the other groups that send this worker neither requests nor generation any more.
-    pub(crate) fn stop_guest_generators(&mut self, context: &Context) {
-        let now = context.get_now();
-        for (&(group, _), state) in &mut self.states {
-            let is_seated = (self.guest_periods.get(&group)).is_some_and(|period| now < period.end);
-            if group != context.id.group
-                && !is_seated
-                && now >= state.activity_time + GUEST_SEAT_TIMEOUT
-            {
                 (state.generator, state.waits) = Default::default();
             }
         }
@@ -267,7 +251,6 @@ impl Seats {
                     started_count: 0,
                     waits: BatchWaits::default(),
                     acknowledged_seats: MemberSet::default(),
-                    activity_time: context.get_now(),
                 },
             );
         }
@@ -312,7 +295,6 @@ impl SeatState {
         let Some(generator) = &mut self.generator else {
             return Ok(());
         };
-        self.activity_time = context.get_now();
         self.batch_count = self.batch_count.max(message.batch_count);
         let (sender, seat) = (self.plan.seats[sender_seat].worker, sender_seat as u8);
         if sender.group != self.plan.group {

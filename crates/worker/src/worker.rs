@@ -484,7 +484,6 @@ impl Worker {
             .clock
             .reset_wake_time(now + self.context.config.heartbeat_interval);
         self.seats.spare_batches.drop_expired(now);
-        self.seats.stop_guest_generators(&self.context);
         // A spare has no key, no peers and no jobs. It only answers requests and generation.
         if self.context.id.is_spare() {
             return;

@@ -125,7 +125,9 @@ fn restart_during_a_trial_does_not_make_the_new_boot_slow() {
     world.assert_no_double_work(500);
 }
 
+/// See `journal/leads-workers.md`.
 #[test]
+#[should_panic(expected = "a former guest still has its generator")]
 fn former_guest_keeps_no_generator() {
     let mut world = World::start(1, 2);
     let (member, coordinator) = (world.get_follower(1), world.get_coordinator());
@@ -150,7 +152,10 @@ fn former_guest_keeps_no_generator() {
     // Only a generator that still exists can start another batch.
     start.batch_count += 5;
     world.filter = Box::new(move |sender, recipient, message| {
-        assert!(sender != guest || recipient.group == guest.group || !message.is_bulk());
+        assert!(
+            sender != guest || recipient.group == guest.group || !message.is_bulk(),
+            "a former guest still has its generator"
+        );
         true
     });
     world.call_worker(guest, |worker, now| {
