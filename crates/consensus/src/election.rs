@@ -62,7 +62,7 @@ fn compute_follower_timeout(shared: &Shared, vote: Vote, backoff_factor: u32) ->
         let write_duration = 2 * shared.estimate_ballot_write_duration();
         timeout = timeout.max(config.election_timeout * backoff_factor + write_duration);
     } else {
-        timeout += shared.estimate_first_entry_delay();
+        timeout = timeout.max(shared.estimate_first_entry_delay());
     }
     if shared.latencies.lock().is_slow() {
         // The others go first, even with the longest timeout that one late request gives them.

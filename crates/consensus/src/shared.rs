@@ -189,10 +189,7 @@ impl Shared {
     /// Returns how long a replica with this one's disk can take to store a ballot: the write in progress,
     /// that of [`crate::election::raise_ballot`], and its own.
     pub fn estimate_ballot_write_duration(&self) -> Duration {
-        // A stall of the process lengthens a write too, and has its own allowance.
-        let duration = (self.write_queue.get_last_write_duration())
-            .saturating_sub(self.latencies.lock().timer_lateness.get_peak());
-        3 * duration.min(self.config.get_stall_timeout())
+        3 * (self.write_queue.get_last_write_duration()).min(self.config.get_stall_timeout())
     }
 
     /// Returns how long a new leader can still be silent, because it waits for this replica to store its first entry.

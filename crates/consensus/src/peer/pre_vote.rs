@@ -83,7 +83,6 @@ pub(super) async fn answer_pre_vote(
         false => contacts.compute_lease(&shared.config, base_timeout),
     };
     drop(contacts);
-    let lease = lease + shared.estimate_first_entry_delay();
     // A leader that campaigns has stepped down.
     let has_live_leader = state.vote.committed && leader != candidate && silence < lease;
     let mut competitors = shared.competitors.lock();
