@@ -203,11 +203,9 @@ impl Window {
             // Only a smaller window shows whether the latency has ended.
             self.latency_ms *= compute_decay(elapsed_ms, LATENCY_MEMORY_MS);
         }
-        // A full link rarely delays the fastest commit by over `SHARED_QUEUE_MS`, so the rest is the disks' time.
-        let disk_ms = GROWTH_FACTOR * (conditions.disk_ms - FSYNC_COUNT * SHARED_QUEUE_MS).max(0.0);
         // The first rows of a burst wait behind each other, so even the shortest flight can have had a queue.
-        self.min_latency_ms = (has_shared_queue.then_some(conditions.round_trips_ms + disk_ms))
-            .or(self.min_latency_ms);
+        self.min_latency_ms =
+            (has_shared_queue.then_some(conditions.round_trips_ms)).or(self.min_latency_ms);
         let min_ms = (self.delay.get_min_ms()).min(self.min_latency_ms.unwrap_or(f64::INFINITY));
         self.latency_ms = self.latency_ms.min(sample.delay_ms).max(min_ms);
         let queue_ms = QUEUE_FRACTION * self.compute_saturated_ms();
@@ -296,13 +294,12 @@ impl Window {
             + queue_ms
             + generation_ms
             + f64::from(self.conditions.is_steady) * self.conditions.disk_ms)
-            // On slow disks the upper bound is near the latency, which must not make every flight show a queue.
-            .min(self.compute_max_target_ms() + self.conditions.bank_ms + self.conditions.disk_ms)
+            .min(self.compute_max_target_ms() + self.conditions.bank_ms)
     }
 
     fn compute_max_target_ms(&self) -> f64 {
         let conditions = &self.conditions;
-        (MAX_TARGET_MS + 0.5 * conditions.round_trips_ms + MARGIN_FACTOR * conditions.disk_ms)
+        (MAX_TARGET_MS + 0.5 * conditions.round_trips_ms + conditions.disk_ms)
             .max(GROWTH_FACTOR * conditions.base_ms)
     }
 

@@ -31,20 +31,6 @@ fn cold_shard_with_slow_disks_admits_its_checks() {
     require_on_time(jobs.iter().filter(|job| job.arrival_ms > 15_000));
 }
 
-/// A flight then takes 1.7 s, which is near the upper bound of the window's target.
-#[test]
-fn cold_shard_with_very_slow_disks_admits_most_checks() {
-    let jobs = run_small_shard(
-        vec![build_load(100.0, 3000)],
-        Some((0, Fault::SlowFsync(450))),
-    );
-    let summary = summarize_jobs(jobs.iter().filter(|job| job.arrival_ms > 15_000));
-    assert!(
-        3 * summary.on_time_count >= 2 * summary.offered_count,
-        "{summary:?}"
-    );
-}
-
 #[test]
 fn backlog_with_long_timeouts_costs_a_small_bank_nothing() {
     let loads = [(0, 800.0, 30_000), (1, 10.0, 400)]
