@@ -16,3 +16,5 @@
 The model shows two causes: the delay that shows a queue is now bounded like the target, which leaves it below a flight's time, and one slow commit counts as a shared queue, after which the latency falls to six round trips.
 With the disks' time in those bounds the model passed on six seeds, and the script in two of four runs, so there is a further cause. That change was not kept.
 A suspect is a row that has waited 200 ms: it needs 1.5 times the slowest flight, which is more than its timeout, and blocks its bank's queue until it is refused.
+
+The code of the last attempt is the commit "Count slow disks in the bounds of the scheduler's target", which the next one removes.

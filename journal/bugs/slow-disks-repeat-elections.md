@@ -19,7 +19,7 @@ A longer refusal of pre-votes after a vote changed no result, and was dropped. A
 
 **That fix was incomplete on processes**, where a second independent model tester saw 4 to 7 s in 4 of 8 kills. The winner is silent until a follower has stored its first entry, and the followers timed out meanwhile.
 A follower's timeout is now at least that write's time. Adding it to the timeout gave a third election on a saturated host in the simulator, also with longer leases. Subtracting the timers' lateness from the write's time undid the first fix.
-With the added form, in eight kills, checks then failed for 0.1 to 1.6 s, and once for 3.2 s, which was not traced. The simulator does not show this second cause, so only that tester's script checks its fix.
+In eight kills, checks then failed for at most 0.9 s, and once for 4.5 s, which was not traced. The simulator does not show this second cause, so only that tester's script checks its fix.
 
 **Tests.** `a_leader_failure_on_very_slow_disks_costs_only_their_writes` is the expected failure for 500 ms. The other is `a_leader_failure_on_slow_disks_costs_only_their_writes`. The table's first column is its measurement without the fix.
 
