@@ -43,6 +43,7 @@ Those fixes caused two wrong approvals, which model testers found:
 | An agent also counted a stop while it lasted. A shard whose clocks had stepped back resumed at its former time, and an expired hold could be funded. | A silent shard's time again advances by at most 4 s | `hold_counts_through_a_stop_of_its_shard_which_an_agent_that_starts_meanwhile_measures` |
 | An agent spent its measured time on the earliest gap, which was a step, and its sibling on the stop | A gap closes only as far as the other gaps cannot explain the measured time | `a_measured_stop_closes_no_other_gap` |
 | The tester's script still failed, since its step and its stop were one gap, of which the siblings closed different parts | An agent that cannot explain all new gaps closes at most the 4 s that it can have counted. A hold can end that much early after a step. | `siblings_count_a_stop_once_if_its_gap_also_contains_a_step` |
+| Once heartbeats corrected an agent's estimate of ledger time, a step reached the extrapolation as measured time, and ended holds | Only the monotonic clock continues a directory's expiry clock | None in CI. That tester's script showed it in about half of its runs. |
 
 **So a hold does not expire while its shard is silent**, and ends when that shard answers. Ending it earlier needs a counted time that never goes back, also at an agent without its file.
 

@@ -53,8 +53,9 @@ const MAX_WALL_CLOCK_GAIN: Duration = Duration::from_millis(50);
 pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
-    /// `clock` continues its time.
     expiry_clock: ExpiryClock,
+    /// When `expiry_clock` has arrived.
+    received_at: Instant,
     pub min_slot_revision: u64,
     /// The shards whose imports are complete, and have no job left.
     pub empty_imports: Vec<ShardId>,
@@ -72,11 +73,12 @@ pub struct ShardView {
 }
 
 impl ShardView {
-    /// Returns the expiry clock at present.
+    /// Returns the expiry clock at present. `clock` cannot continue it, since a heartbeat gives that a step without its gap.
     fn extrapolate_expiry_clock(&self) -> ClockReading {
         ClockReading {
             clock: self.expiry_clock.clone(),
-            extrapolated_time: self.clock.get_time_at(Instant::now()),
+            extrapolated_time: (self.expiry_clock.time)
+                .add_ms(self.received_at.elapsed().as_millis() as u64),
         }
     }
 
@@ -217,6 +219,7 @@ impl Shard {
         // The leader logs the record that a request names before it answers.
         let logged_slot_revision = self.records.get_record().slots.get_revision();
         let (directory, clock) = self.fetch_directory().await?;
+        let received_at = Instant::now();
         let configuration = self.fetch_configuration().await?;
         let mut groups = directory.groups;
         let keys = groups
@@ -233,6 +236,7 @@ impl Shard {
             groups,
             clock,
             expiry_clock: directory.expiry_clock,
+            received_at,
             min_slot_revision: directory.min_slot_revision,
             empty_imports: (directory.imports.iter())
                 .filter(|(_, import)| import.is_complete && import.entry_count == 0)
