@@ -217,6 +217,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [The fixes of the bugs of 28eb9ef9, and their checks](check-of-28eb9ef9.md)
 - [Tests that were weakened, and are restored](restored-tests.md)
 - [Review of the tests that the speed work changed](review-of-changed-tests.md)
+- [Second review of changed tests](second-review-of-changed-tests.md)
 
 ## Successors of removed tests
 
