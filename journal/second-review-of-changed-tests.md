@@ -52,3 +52,8 @@ No test that passed at 28eb9ef9 got a mark in this range. The marks that the fir
 | The rollback tests' further check, 5e297f7b | **A changed workload,** with the same assertions. The former one had a race. The case that it avoids is a known issue, whose expected failure restarts the workers instead. |
 | The lost job's repeat, 87e1d8da | Stricter: it requires the rejection, and keeps its assertion for a new request |
 | The new entry of `known_misses.rs`, 22a75ee2 | It exempted late jobs without a bound. 67a177be removed it, and the run meets its limit. |
+
+## State
+
+The three sentences of the guarantees and the three tests have since been repaired as proposed, without a further reader. The seven raised bounds remain.
+No second model has read the changes after e67632f1, or the fault matrix's readiness check, whose start moved from 5 s to 8 s after a cell had missed it.

@@ -172,3 +172,23 @@ impl ExpiryClocks {
         (self.current.values().map(read_time).min()).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_extrapolation_ends_while_the_shard_is_silent() {
+        let build_time = |time_ms| Timestamp::default().add_ms(time_ms);
+        for (extrapolated_ms, expected_ms) in [(3000, 3000), (60_000, 5000)] {
+            let reading = ClockReading {
+                clock: ExpiryClock {
+                    time: build_time(1000),
+                    ..ExpiryClock::default()
+                },
+                extrapolated_time: build_time(extrapolated_ms),
+            };
+            assert_eq!(reading.build_clock().time, build_time(expected_ms));
+        }
+    }
+}
