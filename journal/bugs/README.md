@@ -272,6 +272,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Books and borrower IDs
 
+- [The repeat of a `book switch` that was killed after its renames fails (open)](completed-switch-cannot-be-repeated.md)
 - [An agent without a source ignored its sibling's book (SOURCE8)](agent-without-source-ignores-switch.md)
 - [A hyphen that only an alternation makes optional can split a borrower](alternation-splits-borrower.md)
 - [An ambiguous ID showed a customer after the budget was exhausted](ambiguous-id-shows-customer.md)
@@ -598,6 +599,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Agents and absent banks
 
+- [Load that fills one bank's uplink makes it missing (open)](full-uplink-makes-bank-missing.md)
 - [One bank's silent nameservers make the other banks' checks incomplete](dead-nameserver-stalls-contributions.md)
 - [LEAK17: one submitter can flood a bank's lookups](flood-excludes-bank.md)
 - [SIBLING1 and SIBLING2: one agent's fault stops its sibling](one-agent-stops-its-sibling.md)

@@ -20,3 +20,5 @@ The target is at least twice the flight that the baselines add up to. This repla
 On processes, both of the tester's scripts refused nothing outside the burst.
 
 **What remains.** A rise to 200 ms, or one during an overload, refuses checks for up to 20 s in the model, since each round then takes over a second.
+
+A second independent model tester raised the round trip from 20 to 150 ms gradually. Up to 80% of the checks were then refused for 5 to 10 s, and none with 28eb9ef9. That is open, and has no test.

@@ -1007,6 +1007,19 @@ async fn switch_that_is_killed_between_its_renames_can_be_repeated() {
     assert!(!staged_path.exists() && !guard.switching_path.exists());
 }
 
+#[test]
+#[should_panic(expected = "the repeat of a completed switch has failed")]
+fn switch_that_is_killed_after_its_renames_can_be_repeated() {
+    let fixture = build_deployed_fixture();
+    let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
+    export_book(path, 1, 2);
+    let (file, guard) = (fixture.open_file().unwrap(), fixture.build_guard());
+    export_book(&staged_path, 2, 1);
+    file.source.update_staged_book();
+    fs::rename(&staged_path, path).unwrap();
+    (guard.switch_to_staged_book(|_| Ok(()))).expect("the repeat of a completed switch has failed");
+}
+
 /// An agent of 1ae7cd0 wrote these files after it had accepted `build_rows(100)` and then `build_rows(101)`.
 #[test]
 fn baseline_and_history_of_1ae7cd0_still_apply() {

@@ -1,0 +1,45 @@
+# The check of d71265b5, and of its fixes
+
+## New testers
+
+Each is an independent model. Every find ran on separate processes, repeated, and passed without its trigger. Each has an entry in [`bugs/`](bugs/README.md).
+
+| Testers | Build | Finds | Wrong approvals among them |
+|---|---|---|---|
+| The core, with a record of 46,000 submissions under 330 faults | d71265b5 | 4 outages at the limits | 0 |
+| The clients and connectors | d71265b5 | 7 | 2 |
+| The operator's tools, in 40 sequences of runbooks | d71265b5 | 7 | 1 |
+| The fixes of holds and books | 627e581b | 8, of which 6 were regressions | 3 |
+| The fixes of the scheduler, the budgets and the commands | 2cc4919d | 5, of which 2 were regressions | 1 |
+| The fixes of recoveries and of the workers | The first builds with them | 3, of which 2 were regressions | 0 |
+
+None saw a lost job, or two results for one. The author of the holds' fixes found one more wrong approval, where [two new fixes met](bugs/gap-revives-expired-holds.md).
+
+**The fixes again caused a third of the finds.** The clocks of holds caused three wrong approvals in a row, and are the best lead.
+
+## Regressions that were kept
+
+| Regression | Why the fix stays |
+|---|---|
+| A [cold shard on slow disks](bugs/cold-shard-with-slow-disks.md) can keep refusing, as in 28eb9ef9 | Its fix ended two lasting outages of a warm shard |
+| A fence also refuses similar IDs | Without it, a sibling could exceed the budget |
+| A hold does not expire while its shard is silent | The alternative approved rivals beside it |
+
+## Not done
+
+- The mixed simulation ran 300 seeds with retention. 10,000 take about 47 CPU-hours. The holds' model passed 10,000 at 2cc4919d, before its last three repairs.
+- The fault matrix passed 82 of 85 cells on a saturated host. The three failures were not traced.
+- The marked tests of `tests/test_load.py` have no 20 runs in a row. Three of ten unused seeds of the scheduler's model have late jobs, and the scheduler has grown from 2,865 to 3,043 lines.
+- `scripts/test-mutations`, `scripts/test-release` and the README's commands on two cores were not run.
+- Many new tests were not run without their fixes. The fix of the heartbeats' step in the expiry clock has no test in CI.
+- The proof step for a hung disk in `docs/internals/replication.md` has no reviewer.
+- `job_is_collected_again_after_a_restart_and_only_valid_shares_complete_it` hung once on a saturated host, probably while its last replica stopped. It was not traced.
+
+## Leads
+
+- A second recovery from one copy with `--not-rolled-back` seems not to inherit the first one's need for witnesses.
+- With 60 banks, handshakes may exceed the 2 s in which siblings must answer after a recovery, which would lose the kept jobs' outcomes.
+- The leader drops requests beyond 32 MiB for each caller without an answer.
+- A cold shard at a round trip of 120 to 150 ms expired 8 to 23% of its first checks, on shared cores.
+- One of 1,600 checks was incomplete during a rebalance on one busy core.
+- Sparse journal slots on a full disk, and stale key confirmations with 60 banks.
