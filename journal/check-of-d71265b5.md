@@ -2,7 +2,7 @@
 
 ## New testers
 
-Each is an independent model. Every find ran on separate processes, repeated, and passed without its trigger. Each has an entry in [`bugs/`](bugs/README.md).
+Each is an independent model. Every find ran on separate processes, repeated, and passed without its trigger.
 
 | Testers | Build | Finds | Wrong approvals among them |
 |---|---|---|---|
@@ -15,7 +15,7 @@ Each is an independent model. Every find ran on separate processes, repeated, an
 
 None saw a lost job, or two results for one. The author of the holds' fixes found one more wrong approval, where [two new fixes met](bugs/gap-revives-expired-holds.md).
 
-**The fixes again caused a third of the finds.** The clocks of holds caused three wrong approvals in a row, and are the best lead.
+**The fixes again caused 10 of the 34 finds.** The clocks of holds caused three wrong approvals in a row, and are the best lead.
 
 ## Regressions that were kept
 
