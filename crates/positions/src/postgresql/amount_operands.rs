@@ -47,6 +47,14 @@ impl Path {
         })
     }
 
+    /// Returns whether this has an operand of a `UNION` with rows, and `other` has all of those.
+    pub fn is_part_of(&self, other: &Self) -> bool {
+        let mut operands = (self.operands.iter())
+            .filter(|operand| !self.operands.contains(&operand.get_opposite()))
+            .peekable();
+        operands.peek().is_some() && operands.all(|operand| other.operands.contains(operand))
+    }
+
     /// Returns the number of `UNION`s that have no rows.
     pub fn count_omitted_unions(&self) -> usize {
         let is_omitted = |operand: &&Operand| self.operands.contains(&operand.get_opposite());

@@ -107,7 +107,13 @@ impl BranchMeans {
             sums: Sums::default(),
         };
         let branch_means = Vec::from_iter(branches.iter().map(|branch| {
-            let names = [&branch.name, &branch.table_name, relation_name];
+            let default_name = &branches[branch.default_index].name;
+            let names = [
+                &branch.name,
+                default_name,
+                &branch.table_name,
+                relation_name,
+            ];
             build_mean(&names, branch.has_amount, branch.omitted_union_count)
         }));
         if !(branch_means.iter())

@@ -28,6 +28,8 @@ pub struct Branch {
     /// `table_name`, and if that has several branches, `#` and the position among those, from 1. It ends in `#0` if
     /// the branch omits a whole `UNION`.
     pub name: String,
+    /// The index of the branch whose means are its default: the first with its operands of the `UNION`s that it keeps.
+    pub default_index: usize,
     pub omitted_union_count: usize,
     /// For each amount, whether this is one of its branches.
     pub has_amount: [bool; VALUE_COUNT],
@@ -72,6 +74,11 @@ impl Branch {
                 .map_or(relation.name.clone(), Dependency::to_string)
         }));
         let whole_count = paths.partition_point(|(path, _)| path.count_omitted_unions() == 0);
+        let default_indexes = Vec::from_iter(paths.iter().enumerate().map(|(index, (path, _))| {
+            (paths[..whole_count].iter())
+                .position(|(other, _)| index >= whole_count && path.is_part_of(other))
+                .unwrap_or(index)
+        }));
         let cells = (columns.cells[..HOLDER_OFFSET].iter()).map(|cell| format!("{cell}::text"));
         let cells = Vec::from_iter(cells).join(", ");
         let build_branch = |(index, (path, has_amount)): (usize, (Path, _))| {
@@ -97,6 +104,7 @@ impl Branch {
                     _ => format!("{table_name}#{}", count_branches(&table_names[..=index])),
                 },
                 table_name,
+                default_index: default_indexes[index],
                 omitted_union_count: path.count_omitted_unions(),
                 has_amount,
                 views,

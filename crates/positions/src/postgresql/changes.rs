@@ -287,9 +287,12 @@ impl Cursor {
         }
         if let Some(time) = changes.time {
             let expiry = time.build_expiry(changes.started_at, self.max_age)?;
-            // A stored `as_of` can be ahead of the server's clock.
-            self.expiry = (self.expiry.is_some() || time.has_stored_as_of()).then_some(expiry);
-            self.oldest_loan_id.clone_from(&changes.oldest_loan_id);
+            // A stored `as_of` can be ahead of the server's clock. While no row has one, the last one stays.
+            let is_current_time = time.as_of == time.read_at;
+            if !is_current_time && (self.expiry.is_some() || time.has_stored_as_of()) {
+                self.expiry = Some(expiry);
+            }
+            self.oldest_loan_id = changes.oldest_loan_id.clone().filter(|_| !is_current_time);
         } else if let (Some(expiry), Some(as_of)) = (&mut self.expiry, changes.changed_as_of)
             && as_of <= expiry.as_of
         {

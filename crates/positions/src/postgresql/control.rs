@@ -37,7 +37,7 @@ pub struct ControlQuery {
 pub struct ControlTime {
     pub as_of: Timestamp,
     /// The start of the transaction, by the server's clock.
-    read_at: Timestamp,
+    pub read_at: Timestamp,
 }
 
 pub struct Control {

@@ -462,6 +462,47 @@ fn change_that_keeps_the_least_as_of_needs_no_search_for_it() {
     assert_eq!(count_searches(), search_count);
 }
 
+/// Follows a book whose `as_of` is `now()` while no row stores one. Returns a function that sets the rows' age, and checks the result.
+fn follow_mixed_control(server: &Server, first_age: &str) -> impl Fn(&str, &str) {
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD exported_at timestamptz; {}",
+        derive_control("loans").replace("now()", "coalesce(exported_at, now())")
+    ));
+    let set_age = move |age: &str| {
+        server.run_sql(&format!(
+            "UPDATE loans SET exported_at = now() - {age}::interval"
+        ))
+    };
+    set_age(first_age);
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    move |age, expected_error| {
+        set_age(age);
+        match expected_error {
+            "" => source.assert_balance(DEBTOR, DEBT),
+            _ => source.assert_refused(expected_error),
+        }
+    }
+}
+
+#[test]
+fn current_time_of_a_book_without_a_stored_as_of_refuses_no_later_export() {
+    let server = Server::start();
+    let load_export = follow_mixed_control(&server, "'2 hours'");
+    load_export("NULL", "");
+    load_export("'10 minutes'", "");
+    load_export("'1 hour'", "give a correction a later as_of");
+}
+
+#[test]
+#[should_panic(expected = "give a correction a later as_of")]
+fn export_that_follows_a_snapshot_without_a_stored_as_of_is_not_replaced_by_an_earlier_one() {
+    let server = Server::start();
+    let load_export = follow_mixed_control(&server, "NULL");
+    load_export("'10 minutes'", "");
+    load_export("'1 hour'", "give a correction a later as_of");
+}
+
 #[test]
 fn export_that_is_dated_ahead_of_the_server_is_not_replaced_by_an_earlier_one() {
     let server = Server::start();

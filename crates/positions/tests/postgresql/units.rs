@@ -485,6 +485,23 @@ fn amounts_from_outside_a_joined_union_do_not_count_for_its_branches() {
 }
 
 #[test]
+fn stated_means_of_a_branch_apply_to_its_loans_without_a_row_in_another_union() {
+    let server = start_united_server(100);
+    let rows = "(SELECT id, u.borrower, u.balance + coalesce(f.balance, 0) AS balance, u.payment + coalesce(f.payment, 0) AS payment
+        FROM (TABLE loans UNION ALL TABLE cards) u LEFT JOIN (TABLE fees UNION ALL TABLE fees) f USING (id)) l";
+    server.run_sql(&format!(
+        "CREATE TABLE fees (LIKE loans INCLUDING ALL);
+         INSERT INTO cards SELECT id, '300000003', 4000, 40 FROM generate_series(101, 120) AS id; {}",
+        define_views(rows)
+    ));
+    let card_means = ["cards#1", "cards#2"].map(|name| CARD_MEANS.replace("cards", name));
+    let source = server.install_and_follow(&format!("{MEANS}{}", card_means.concat()));
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql("UPDATE cards SET balance = 400000");
+    source.assert_refused("may have another unit");
+}
+
+#[test]
 fn large_branch_whose_loans_are_all_replaced_in_a_wrong_unit_is_refused_at_once() {
     let server = start_united_server(3000);
     server.run_sql("INSERT INTO cards TABLE loans");
