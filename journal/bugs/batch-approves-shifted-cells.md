@@ -23,3 +23,5 @@
 **Cost.** A true amount below $10 before a cell of three digits needs quotes. An unquoted decimal comma, as in `4800,50` before an omitted `reference`, equals a correct row, and stays undetected.
 
 A later independent model tester passed that check with a no-break space, a leading zero and a suffix such as `kr`. It now ignores what precedes the first group and follows the second. The same test has those rows.
+That also refuses a correct row with an amount below 1,000 cents before a cell such as `550e8400`, with an error that names the remedy.
+A decimal comma, as in `480,00`, and a space after the comma still pass in a row that omits a cell. That is open, and has no test.

@@ -19,3 +19,5 @@ An independent model tester showed such reads for an index on `left(id, 1)`, sin
 **Cost.** A read with changes plans one query for each such index of each written table or partition. For one loan and two indexes that took 1.3 ms of a read's 1.6 ms, on an oversubscribed core. Several writes of one row in a transaction are several entries. Until `REINDEX`, each write past the index is a reload.
 
 **What remains.** SQL cannot name an index, so of two with equal columns and predicates only the planner's choice is checked, which is also the view's. No entry names an unchanged row, and a read gets the same bytes if that row does not exist. Only a scan finds it: `unchanged_row_that_a_damaged_index_lacks_counts_at_once` is the expected failure.
+
+A later independent model tester showed that an index on a `loan_id` expression with a backslash in a literal is not checked, since the server spells that literal differently. That is open, and has no test.

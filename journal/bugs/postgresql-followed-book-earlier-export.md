@@ -29,3 +29,12 @@ A tester then showed that one update of that loan kept a bank of 4 million loans
 That tester also dated an export 5 s ahead of the server. The agent took that for the server's clock, stopped following `as_of`, and accepted yesterday's export. A stored `as_of` now stays one, and a snapshot reads a future one twice to tell it from a clock: `export_that_is_dated_ahead_of_the_server_is_not_replaced_by_an_earlier_one`.
 
 **Cost.** Such a read takes a second round trip, and without an index on `as_of` a scan, as does each snapshot. A job that always updates the oldest loans next causes one for each of its transactions.
+
+## A control relation that mixes `now()` with stored times
+
+A further independent model tester found two cases.
+
+- **Fixed.** While no row had a stored time, the agent recorded `now()` as one, and then refused the next export, also after a restart. The last stored time now stays, and its age limit runs until the next export or snapshot.
+  The test is `current_time_of_a_book_without_a_stored_as_of_refuses_no_later_export`.
+- **Open, and not attempted.** After a *snapshot* without a stored time, nothing is tracked until the next one, so an earlier export can replace a later one. A read could start to track once a changed loan's time is not its own.
+  The expected failure is `export_that_follows_a_snapshot_without_a_stored_as_of_is_not_replaced_by_an_earlier_one`.

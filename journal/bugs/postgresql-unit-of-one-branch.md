@@ -42,3 +42,11 @@ A summed `UNION` of principal and fees needs means for the fees once ten loans h
 
 - Under `coalesce(u.balance, loans.balance)`, every branch returned the loans without a row in the `UNION`. They went to the first, diluted its mean, and a debtor was approved. Each `UNION` now also has a branch without any of its rows, which wins ties: `amounts_from_outside_a_joined_union_do_not_count_for_its_branches`.
 - A correct view that divides by a count over a `UNION` was refused, since a branch alone divided by zero. In a branch's text, such a division is now NULL. It is a further shape of the test above. Another error still refuses the book, and names the remedy.
+
+## A third tester's finds
+
+- **Fixed.** Beside an outer-joined `UNION` of fees, every loan without a fee took the means of `#0`, and not those stated for its product. That approved mortgages in dollars, and refused a correct book.
+  A branch that omits some `UNION`s now defaults to the means of the first whole branch with its other operands. The test is `stated_means_of_a_branch_apply_to_its_loans_without_a_row_in_another_union`.
+- **Open, and not attempted.** If the fallback of a `coalesce` has the same amount as the `UNION`, the branch without the `UNION` wins every tie, and all products share its mean.
+  The expected failure is `wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused`.
+- **Open, without a test.** A correct view is refused if it has `div` by a `UNION`'s count, or a sum of six `UNION`s.

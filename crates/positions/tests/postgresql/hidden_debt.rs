@@ -480,7 +480,7 @@ fn follow_mixed_control(server: &Server, first_age: &str) -> impl Fn(&str, &str)
         set_age(age);
         match expected_error {
             "" => source.assert_balance(DEBTOR, DEBT),
-            _ => source.assert_refused(expected_error),
+            _ => drop(source.assert_refused(expected_error)),
         }
     }
 }

@@ -496,8 +496,23 @@ fn stated_means_of_a_branch_apply_to_its_loans_without_a_row_in_another_union() 
     ));
     let card_means = ["cards#1", "cards#2"].map(|name| CARD_MEANS.replace("cards", name));
     let source = server.install_and_follow(&format!("{MEANS}{}", card_means.concat()));
-    source.assert_balance(APPLICANT, 0);
+    source.assert_balance(APPLICANT, 80_000);
     server.run_sql("UPDATE cards SET balance = 400000");
+    source.assert_refused("may have another unit");
+}
+
+#[test]
+#[should_panic(expected = "may have another unit")]
+fn wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused() {
+    let server = start_united_server(100);
+    let rows = "(SELECT id, loans.borrower, coalesce(u.balance, loans.balance) AS balance, loans.payment
+        FROM loans LEFT JOIN (TABLE cards UNION ALL SELECT * FROM loans WHERE id > 50) u USING (id)) l";
+    server.run_sql(&define_views(rows));
+    let source = server.install_and_follow(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "{ADD_CARDS}; UPDATE loans SET balance = 4000 WHERE id <= 10"
+    ));
     source.assert_refused("may have another unit");
 }
 
