@@ -13,10 +13,11 @@ Each is an independent model. Every find ran on separate processes, repeated, an
 | The fixes of the scheduler, the budgets and the commands | 2cc4919d | 5, of which 2 were regressions | 1 |
 | The fixes of recoveries and of the workers | The first builds with them | 3, of which 2 were regressions | 0 |
 | The repairs of those fixes of books, for 10 minutes | 2b2fb5bb | 4, of which 2 were regressions, and 4 minor ones | 3, and 2 minor ones |
+| The repairs of the holds' clocks | 2b2fb5bb | 2, both from this check's fixes | 2 |
 
 None saw a lost job, or two results for one. The author of the holds' fixes found one more wrong approval, where [two new fixes met](bugs/gap-revives-expired-holds.md).
 
-**The fixes again caused 12 of the 38 finds.** The clocks of holds caused three wrong approvals in a row, and so did PostgreSQL's units and `as_of`. They are the best leads.
+**The fixes again caused 14 of the 40 finds.** The clocks of holds and PostgreSQL's units and `as_of` gave new wrong approvals after each repair. They are the best leads.
 
 ## Regressions that were kept
 

@@ -52,3 +52,15 @@ clock is no evidence: after a step of its own, it is ahead by an unknown time. S
 
 **Cost.** A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.
 An agent writes its file once a second while it stores an expired claim. The register has up to 64 intervals.
+
+## Open: two more wrong approvals
+
+A further independent model tester showed both on processes with 2b2fb5bb. Neither has an attempt or a test yet.
+
+| Trigger | Result | Cause, from reading |
+|---|---|---|
+| The shard's clocks step back by 120 s. Its replicas stop for 7 s, from 1.8 s before a hold's expiry. | A rival is approved in another shard, and then both are funded | The agent counts 4 s by itself, and then takes the returning shard's earlier time. No gap exists to close. |
+| One agent stops. The shard stops for 22 s, and its clocks resume where they stopped. A hold of 40 s is placed, the clocks step to true time, and the agent starts. | The hold ends after 18 s | The returning agent has measured 22 s more than the shard, and takes the later step for that stop |
+
+**Every wrong approval of this entry comes from time that an agent counts by itself.** If only the shard's measured time ended holds, they could be late and never early, and the extrapolation and the closing of gaps could go.
+The price is the wrong decline that they were added for: each stop of a whole shard would extend its holds. That was not built.
