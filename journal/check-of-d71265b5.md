@@ -13,22 +13,25 @@ Each is an independent model. Every find ran on separate processes, repeated, an
 | The fixes of the scheduler, the budgets and the commands | 2cc4919d | 5, of which 2 were regressions | 1 |
 | The fixes of recoveries and of the workers | The first builds with them | 3, of which 2 were regressions | 0 |
 | The repairs of those fixes of books, for 10 minutes | 2b2fb5bb | 4, of which 2 were regressions, and 4 minor ones | 3, and 2 minor ones |
-| The repairs of the holds' clocks | 2b2fb5bb | 2, both from this check's fixes | 2 |
+| The repairs of the holds' clocks | 2b2fb5bb | 2, of which 1 was a regression, and a minor one | 2 |
 
 None saw a lost job, or two results for one. The author of the holds' fixes found one more wrong approval, where [two new fixes met](bugs/gap-revives-expired-holds.md).
 
-**The fixes again caused 14 of the 40 finds.** The clocks of holds and PostgreSQL's units and `as_of` gave new wrong approvals after each repair. They are the best leads.
+**The fixes again caused 13 of the 40 finds, without the minor ones.** The clocks of holds and PostgreSQL's units and `as_of` gave new wrong approvals after each repair. They are the best leads.
 
 ## Regressions that were kept
 
 | Regression | Why the fix stays |
 |---|---|
+| A [hold ends early](bugs/gap-revives-expired-holds.md) after a stop, lagging clocks and a sibling's absence | It was found too late to undo three dependent commits. It is a wrong approval, and comes first. |
+| A damaged index on an expression with a backslash is not checked | The same |
 | A [cold shard on slow disks](bugs/cold-shard-with-slow-disks.md) can keep refusing, as in 28eb9ef9 | Its fix ended two lasting outages of a warm shard |
 | A fence also refuses similar IDs | Without it, a sibling could exceed the budget |
 | A hold does not expire while its shard is silent | The alternative approved rivals beside it |
 
 ## Not done
 
+- No tester has tried the last repairs of books after 2b2fb5bb. The scripts of their finds pass.
 - The mixed simulation ran 300 seeds with retention. 10,000 take about 47 CPU-hours. The holds' model passed 10,000 at 2cc4919d, before its last three repairs.
 - The fault matrix passed 82 of 85 cells on a saturated host. The three failures were not traced.
 - The marked tests of `tests/test_load.py` have no 20 runs in a row. Three of ten unused seeds of the scheduler's model have late jobs, and the scheduler has grown from 2,865 to 3,043 lines.
