@@ -15,6 +15,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [One contract and one index for every book](book-contract.md)
 - [Generating triples](mpc-generation.md)
 - [Runs on separate machines after 28eb9ef9](speed-runs.md)
+- [The state of each known bug of 28eb9ef9](state-of-known-bugs.md)
 - [The check of d71265b5, and of its fixes](check-of-d71265b5.md)
 - [The 26 contradictions in the manual of 28eb9ef9](contradictions.md)
 
