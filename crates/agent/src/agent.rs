@@ -90,7 +90,12 @@ impl Agent {
             contributor,
             submitter: Submitter::new(bank),
             // An unreadable file is like a lost one.
-            holds: HoldKeeper::new(id.index, &secret, &fs::read(&hold_path).unwrap_or_default()),
+            holds: HoldKeeper::new(
+                id.index,
+                &secret,
+                &fs::read(&hold_path).unwrap_or_default(),
+                crate::hold_host::read_boot_time(),
+            ),
             hold_path,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index, future_books)),
             is_isolated: AtomicBool::new(false),

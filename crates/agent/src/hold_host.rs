@@ -8,7 +8,7 @@ use std::{
 };
 
 use bulwark_holds::{
-    BookedLoans, BootTime, ClockReading, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT,
+    BookedLoans, BootTime, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT,
 };
 use bulwark_journal::Uptime;
 use bulwark_messages::{agent_api::AgentRequest, document::JobDocument};
@@ -16,6 +16,7 @@ use bulwark_positions::{FundedLoan, LookupRequest};
 use bulwark_storage::replace_private_file;
 use bulwark_transport::Channel;
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     hold_table::{HoldPage, HoldSync},
     ids::{AgentId, JobId, NodeId, ShardId},
     keys::RootSecret,
@@ -81,6 +82,17 @@ pub async fn report_hold_faults_forever(agent: &Agent, on_started: impl FnOnce()
     }
 }
 
+pub fn read_boot_time() -> BootTime {
+    let Uptime {
+        boot_id,
+        elapsed_ms,
+    } = Uptime::now();
+    BootTime {
+        boot_id,
+        elapsed_ms,
+    }
+}
+
 impl Host for Agent {
     fn get_secret(&self) -> Arc<RootSecret> {
         self.get_secret()
@@ -135,19 +147,12 @@ impl Host for Agent {
         self.shards.get(shard).ok()?.get_ledger_time()
     }
 
-    fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading> {
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock> {
         self.shards.get(shard).ok()?.get_expiry_clock()
     }
 
     fn read_boot_time(&self) -> BootTime {
-        let Uptime {
-            boot_id,
-            elapsed_ms,
-        } = Uptime::now();
-        BootTime {
-            boot_id,
-            elapsed_ms,
-        }
+        read_boot_time()
     }
 
     async fn sync_shard(&self, shard: ShardId, request: HoldSync) -> Option<HoldPage> {

@@ -8,7 +8,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_holds::ClockReading;
 use bulwark_messages::{
     heartbeat::SubmissionCounts,
     ledger_api::{Directory, GroupStatus},
@@ -54,8 +53,6 @@ pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
     expiry_clock: ExpiryClock,
-    /// When `expiry_clock` has arrived.
-    received_at: Instant,
     pub min_slot_revision: u64,
     /// The shards whose imports are complete, and have no job left.
     pub empty_imports: Vec<ShardId>,
@@ -73,15 +70,6 @@ pub struct ShardView {
 }
 
 impl ShardView {
-    /// Returns the expiry clock at present. `clock` cannot continue it, since a heartbeat gives that a step without its gap.
-    fn extrapolate_expiry_clock(&self) -> ClockReading {
-        ClockReading {
-            clock: self.expiry_clock.clone(),
-            extrapolated_time: (self.expiry_clock.time)
-                .add_ms(self.received_at.elapsed().as_millis() as u64),
-        }
-    }
-
     /// Returns whether `clock` may lag, since the monotonic clock stops while the host is suspended.
     pub fn may_precede_suspension(&self) -> bool {
         (self.request_wall_time.elapsed())
@@ -219,7 +207,6 @@ impl Shard {
         // The leader logs the record that a request names before it answers.
         let logged_slot_revision = self.records.get_record().slots.get_revision();
         let (directory, clock) = self.fetch_directory().await?;
-        let received_at = Instant::now();
         let configuration = self.fetch_configuration().await?;
         let mut groups = directory.groups;
         let keys = groups
@@ -236,7 +223,6 @@ impl Shard {
             groups,
             clock,
             expiry_clock: directory.expiry_clock,
-            received_at,
             min_slot_revision: directory.min_slot_revision,
             empty_imports: (directory.imports.iter())
                 .filter(|(_, import)| import.is_complete && import.entry_count == 0)
@@ -307,8 +293,8 @@ impl Shard {
     }
 
     /// Like [`Self::get_ledger_time`], for the expiry of holds. Only the monotonic clock advances it between two directories.
-    pub fn get_expiry_clock(&self) -> Option<ClockReading> {
-        (self.view.borrow().as_ref()).map(|view| view.extrapolate_expiry_clock())
+    pub fn get_expiry_clock(&self) -> Option<ExpiryClock> {
+        (self.view.borrow().as_ref()).map(|view| view.expiry_clock.clone())
     }
 
     /// Has the directory read again soon.

@@ -14,6 +14,7 @@ use bulwark_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    ages::ProcessTime,
     applicant::Applicant,
     timing::{CLOSED_RETENTION_MS, REMOVAL_DELAY_MS},
 };
@@ -115,6 +116,10 @@ pub(crate) struct Claim {
     /// The time to live has started at most this long before `deadline`.
     pub timeout_ms: u32,
     pub expires_at: Timestamp,
+    /// Follows the start of the time to live. Format version 1 lacks it.
+    pub created_at: Option<ProcessTime>,
+    /// By how much `deadline` and `expires_at` are ahead of the replicas' wall clocks.
+    pub lead_ms: u64,
     /// Orders the changes. It is 0 while the state follows from the job.
     pub version: u64,
     pub state: ClaimState,

@@ -8,14 +8,18 @@ use std::{
 };
 
 use bulwark_storage::{FRAME_HEADER_BYTES, FrameError, split_frame, write_frame_header};
-use bulwark_types::{hold_table::HoldCursor, ids::ShardId, keys::RootSecret, time::Timestamp};
+use bulwark_types::{
+    expiry_clock::ExpiryClock, hold_table::HoldCursor, ids::ShardId, keys::RootSecret,
+    time::Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    ages::{AgeReport, BootTime},
     cipher::{KeyNonce, decrypt_value, encrypt_value},
     claim::{Claim, ClaimId},
     claim_store::ClaimStore,
-    expiry::{BootTime, CountedClocks, ExpiryClocks},
+    expiry::ExpiryClocks,
     format_v1::ClaimV1,
     membership::{CompleteFences, Join},
 };
@@ -34,8 +38,9 @@ pub(crate) struct Frame {
     pub cursors: BTreeMap<ShardId, HoldCursor>,
     pub join: Option<Join>,
     pub fences: CompleteFences,
-    pub clocks: CountedClocks,
-    pub clocks_read_at: BootTime,
+    pub shard_clocks: BTreeMap<ShardId, ExpiryClock>,
+    pub ages: AgeReport,
+    pub ages_read_at: BootTime,
     /// The nonce of the previous frame, or `None` for the first.
     pub previous_nonce: Option<KeyNonce>,
 }
@@ -103,8 +108,9 @@ pub(crate) fn decode_file(secret: &RootSecret, mut content: &[u8]) -> Frame {
                 claims: state.claims,
                 removed_closure_ids: state.removed_closure_ids,
                 latest_booking: state.latest_booking,
-                clocks: state.clocks,
-                clocks_read_at: state.clocks_read_at,
+                shard_clocks: state.shard_clocks,
+                ages: state.ages,
+                ages_read_at: state.ages_read_at,
                 ..Frame::default()
             };
         };

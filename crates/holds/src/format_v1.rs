@@ -71,6 +71,8 @@ impl From<ClaimV1> for Claim {
             deadline: claim.deadline,
             timeout_ms: *TIMEOUT_RANGE_MS.end(),
             expires_at: claim.expires_at,
+            created_at: None,
+            lead_ms: 0,
             version,
             state,
         }

@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use bulwark_types::{
+    expiry_clock::ExpiryClock,
     hold_table::{HoldPage, HoldSync},
     ids::{JobId, ShardId},
     keys::RootSecret,
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 
 use crate::{
-    expiry::{BootTime, ClockReading},
+    ages::BootTime,
     file::FileWrite,
     held_claims::{BookedLoans, FundedLoan},
 };
@@ -57,8 +58,8 @@ pub trait Host {
     /// Returns a lower bound on the ledger time of `shard`, unless it has never answered.
     fn get_ledger_time(&self, shard: ShardId) -> Option<Timestamp>;
 
-    /// Like [`Self::get_ledger_time`], with the intervals that count toward no expiry.
-    fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading>;
+    /// Returns the clock that `shard` has last reported.
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock>;
 
     /// Reads the host's monotonic clock.
     fn read_boot_time(&self) -> BootTime;

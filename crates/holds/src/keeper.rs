@@ -18,6 +18,7 @@ use std::{
 
 use bulwark_types::{
     borrower_id::{IdSchemes, PositionQuery},
+    expiry_clock::ExpiryClock,
     hold_table::{HoldCursor, ShardHistory},
     ids::ShardId,
     keys::RootSecret,
@@ -32,9 +33,10 @@ use tokio::{
 pub use self::requests::NewClaim;
 use self::{changes::Attempts, shard_sync::list_stored_forms};
 use crate::{
+    ages::{AgeClock, BootTime},
     claim::{Claim, ClaimId, ClaimState},
     claim_store::ClaimStore,
-    expiry::{BootTime, CountedClocks, ExpiryClocks},
+    expiry::ExpiryClocks,
     file::decode_file,
     held_claims::HeldClaims,
     host::Host,
@@ -94,9 +96,9 @@ struct State {
     cursors: BTreeMap<ShardId, HoldCursor>,
     /// How far the agent had read each shard before its last recovery.
     former_cursors: BTreeMap<ShardId, HoldCursor>,
-    clocks: CountedClocks,
-    /// The instant to which `clocks` are extrapolated.
-    clocks_read_at: BootTime,
+    age_clock: AgeClock,
+    /// The last report of each shard, also from the file.
+    shard_clocks: BTreeMap<ShardId, ExpiryClock>,
     pending_entries: BTreeMap<ShardId, PendingEntries>,
     /// For each shard that has answered, the recovery ID of that answer and the claims to write there.
     outboxes: BTreeMap<ShardId, (u64, BTreeSet<ClaimId>)>,
@@ -119,7 +121,7 @@ struct State {
     abandoned_histories: BTreeSet<IncompleteHistory>,
     /// The shards with entries under a lost root secret, and a ledger time that follows those.
     unreadable_shards: BTreeMap<ShardId, Timestamp>,
-    /// The siblings that may have an outcome that this agent lacks.
+    /// The siblings that may have an outcome or an age that this agent lacks.
     unasked_siblings: BTreeSet<u8>,
     /// By the hold's ID.
     attempts: BTreeMap<String, Attempts>,
@@ -127,6 +129,7 @@ struct State {
 
 impl State {
     fn merge_claim(&mut self, claim: &Arc<Claim>) {
+        (self.age_clock).merge_report(claim.created_at.map(|time| (time, 0)));
         let former_copy_shard = (self.store.get_claim(claim.id)).map(|known| known.copy_shard);
         if !self.store.merge_claim(claim) {
             return;
@@ -202,18 +205,16 @@ impl State {
     }
 
     fn read_expiry_clocks(&mut self, host: &impl Host) -> ExpiryClocks {
-        let now = host.read_boot_time();
-        let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.clocks_read_at, now));
-        for id in Vec::from_iter(self.membership.list_shards()) {
-            self.clocks.advance_clock(id, elapsed_ms);
-            let Some(reading) = host.get_expiry_clock(id) else {
-                continue;
-            };
-            let intervals = self.membership.list_elapsed_intervals(id);
-            let new_intervals = self.clocks.record_report(id, reading, intervals);
-            self.membership.record_elapsed_intervals(id, new_intervals);
+        let reports =
+            (self.membership.list_shards()).filter_map(|id| Some((id, host.get_expiry_clock(id)?)));
+        self.shard_clocks.extend(reports);
+        let mut clocks = self.shard_clocks.clone();
+        let shards = (self.membership.list_shards()).map(|id| (id, clocks.remove(&id)));
+        ExpiryClocks {
+            shards: shards.collect(),
+            retired_shards: clocks,
+            ages: self.age_clock.read_ages(),
         }
-        (self.clocks).build_clocks(|id| self.membership.list_shards().any(|other| other == id))
     }
 
     fn list_active_claims(&mut self, host: &impl Host, hold_id: &str) -> Vec<Arc<Claim>> {
@@ -244,7 +245,7 @@ pub struct HoldKeeper {
 
 impl HoldKeeper {
     /// Starts with the `file_content` of the agent's last run, which may be empty, outdated or damaged.
-    pub fn new(agent_index: u8, secret: &RootSecret, file_content: &[u8]) -> Self {
+    pub fn new(agent_index: u8, secret: &RootSecret, file_content: &[u8], now: BootTime) -> Self {
         let file = decode_file(secret, file_content);
         let store = file.build_store();
         let mut membership = Membership::new(agent_index, file.join, file.fences);
@@ -254,8 +255,8 @@ impl HoldKeeper {
             membership,
             cursors: file.cursors,
             former_cursors: BTreeMap::new(),
-            clocks: file.clocks,
-            clocks_read_at: file.clocks_read_at,
+            age_clock: AgeClock::new(file.ages, now.get_ms_since(file.ages_read_at)),
+            shard_clocks: file.shard_clocks,
             pending_entries: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             unwritten_claims: Vec::new(),

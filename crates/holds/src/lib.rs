@@ -7,6 +7,7 @@
 //! The shards store every admitted claim, and each agent has all claims in memory and in a file. Both
 //! copies are encrypted. All I/O is the [`Host`]'s, so the agent and the model test run the same code.
 
+mod ages;
 mod applicant;
 mod borrower_index;
 mod cipher;
@@ -22,8 +23,8 @@ mod membership;
 mod pending_entries;
 pub mod timing;
 
+pub use ages::BootTime;
 pub use claim::{Amounts, ClaimId, Funding, Hold, HoldState};
-pub use expiry::{BootTime, ClockReading};
 pub use file::{FILE_NAME, FileWrite, count_file_holds};
 pub use held_claims::{BookedLoans, EarlierBook, FundedLoan, HeldClaims};
 pub use host::{Host, JobOutcome};

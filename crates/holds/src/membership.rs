@@ -234,27 +234,6 @@ impl Membership {
         self.proposed.latest_booking = as_of.max(self.proposed.latest_booking);
     }
 
-    /// Iterates over the parts of the gaps of shard `id` that any agent has measured.
-    pub fn list_elapsed_intervals(
-        &self,
-        id: ShardId,
-    ) -> impl Iterator<Item = (Timestamp, Timestamp)> {
-        (self
-            .known
-            .elapsed_intervals
-            .union(&self.proposed.elapsed_intervals))
-        .filter_map(move |&(interval, shard)| (shard == id).then_some(interval))
-    }
-
-    pub fn record_elapsed_intervals(
-        &mut self,
-        id: ShardId,
-        intervals: Vec<(Timestamp, Timestamp)>,
-    ) {
-        (self.proposed.elapsed_intervals)
-            .extend(intervals.into_iter().map(|interval| (interval, id)));
-    }
-
     /// Returns what each shard must have.
     fn build_register(&self) -> HoldRegister {
         let mut register = self.known.clone();

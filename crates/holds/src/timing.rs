@@ -19,8 +19,6 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How often a fenced agent decides whether to join again.
 pub const JOIN_INTERVAL: Duration = Duration::from_millis(250);
 
-/// How far a silent shard's time advances. It can return at an earlier time, which must revive no hold.
-pub(crate) const MAX_EXTRAPOLATION_MS: u64 = 4000;
 pub(crate) const DAY_MS: u64 = 86_400_000;
 /// How long a claim is kept after it can count, since the shards' clocks differ.
 pub(crate) const REMOVAL_DELAY_MS: u64 = 60_000;

@@ -62,42 +62,6 @@ impl ExpiryClock {
         }
     }
 
-    /// Closes the parts of the gaps from `start` to `end`.
-    pub fn close_interval(&mut self, (start, end): (Timestamp, Timestamp)) {
-        self.gaps = (self.gaps.iter())
-            .flat_map(|gap| [(gap.0, gap.1.min(start)), (gap.0.max(end), gap.1)])
-            .filter(|(start, end)| start < end)
-            .collect();
-    }
-
-    /// Closes the parts of the gaps that `previous`, an earlier clock of this shard, has counted as elapsed, so that no
-    /// expiry is undone. The caller's monotonic clock has advanced `previous` to `extrapolated_time`.
-    pub fn merge_previous(&mut self, previous: &Self, extrapolated_time: Timestamp) {
-        // What the shard has measured meanwhile must not count twice.
-        let measured_ms = self
-            .get_time_since(previous.time)
-            .get_ms_since(previous.time);
-        let surplus_ms = extrapolated_time.get_ms_since(previous.time.add_ms(measured_ms));
-        // Any of the new gaps can be a step, so each has elapsed only as far as the others cannot explain the surplus.
-        let unexplained_ms =
-            (self.time.get_ms_since(previous.time)).saturating_sub(measured_ms + surplus_ms);
-        let remainders = (self.gaps.iter()).map(|gap| {
-            (
-                gap.0
-                    .max(previous.time)
-                    .max(gap.1.subtract_ms(unexplained_ms)),
-                gap.1,
-            )
-        });
-        let uncounted = Vec::from_iter(previous.gaps.iter().copied().chain(remainders));
-        self.gaps = (self.gaps.iter())
-            .flat_map(|gap| {
-                (uncounted.iter()).map(|other| (gap.0.max(other.0), gap.1.min(other.1)))
-            })
-            .filter(|(start, end)| start < end)
-            .collect();
-    }
-
     /// Returns the present for something that began at ledger time `start` of this shard: `time` less the later gaps.
     pub fn get_time_since(&self, start: Timestamp) -> Timestamp {
         let lengths = (self.gaps.iter()).map(|gap| gap.1.get_ms_since(gap.0.max(start)));
@@ -154,71 +118,6 @@ mod tests {
         assert_eq!(clock.gaps, [(Timestamp(1000), Timestamp(2000))]);
         add_interval(&mut clock, 900, 5300);
         assert_eq!(clock, ExpiryClock::new(Timestamp(5300)));
-    }
-
-    #[test]
-    fn a_restored_clock_undoes_no_counted_time() {
-        let mut restored = ExpiryClock::new(Timestamp(1000));
-        let mut previous = restored.clone();
-        add_interval(&mut previous, 2000, 50_000);
-        add_interval(&mut restored, 90_000, 90_100);
-        let mut merged = restored.clone();
-        merged.merge_previous(&previous, Timestamp(54_000));
-        assert_eq!(merged.get_time_since(Timestamp(0)), Timestamp(53_000));
-        add_interval(&mut restored, 90_000, 92_100);
-        restored.merge_previous(&merged, Timestamp(92_100));
-        assert_eq!(restored.get_time_since(Timestamp(0)), Timestamp(55_000));
-    }
-
-    #[test]
-    fn an_extrapolation_across_a_step_counts_once() {
-        let mut clock = ExpiryClock::new(Timestamp(1000));
-        add_interval(&mut clock, 90_100, 92_000);
-        clock.merge_previous(&ExpiryClock::new(Timestamp(4000)), Timestamp(6000));
-        assert_eq!(clock.get_time_since(Timestamp(0)), Timestamp(6000));
-    }
-
-    #[test]
-    fn a_long_extrapolation_closes_a_stop_and_no_step() {
-        for (extrapolated_ms, expected_ms) in [(60_000, 60_000), (63_000, 63_000), (70_000, 65_000)]
-        {
-            let mut clock = ExpiryClock::new(Timestamp(30_000));
-            add_interval(&mut clock, 35_000, 65_000);
-            clock.merge_previous(
-                &ExpiryClock::new(Timestamp(1000)),
-                Timestamp(extrapolated_ms),
-            );
-            assert_eq!(clock.get_time_since(Timestamp(0)), Timestamp(expected_ms));
-        }
-    }
-
-    #[test]
-    fn a_measured_stop_closes_no_other_gap() {
-        for (extrapolated_ms, expected_gaps) in [
-            (45_000, &[(10_000, 130_000), (140_000, 165_000)][..]),
-            (160_000, &[(125_000, 130_000), (160_000, 165_000)]),
-            (165_000, &[]),
-        ] {
-            let mut clock = ExpiryClock::new(Timestamp(10_000));
-            add_interval(&mut clock, 130_000, 140_000);
-            add_interval(&mut clock, 165_000, 165_000);
-            clock.merge_previous(
-                &ExpiryClock::new(Timestamp(1000)),
-                Timestamp(extrapolated_ms),
-            );
-            let gaps = Vec::from_iter(clock.gaps.iter().map(|gap| (gap.0.0, gap.1.0)));
-            assert_eq!(gaps, expected_gaps);
-        }
-    }
-
-    #[test]
-    fn a_measured_interval_closes_only_its_part_of_a_gap() {
-        let mut clock = ExpiryClock::new(Timestamp(1000));
-        add_interval(&mut clock, 5000, 5100);
-        clock.close_interval((Timestamp(2000), Timestamp(3000)));
-        clock.close_interval((Timestamp(4000), Timestamp(9000)));
-        let expected = [(1000, 2000), (3000, 4000)].map(|gap| (Timestamp(gap.0), Timestamp(gap.1)));
-        assert_eq!(clock.gaps, expected);
     }
 
     #[test]

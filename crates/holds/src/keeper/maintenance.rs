@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{HoldKeeper, replication::SiblingMessage};
 use crate::{
+    ages::AgeReport,
     claim::{Claim, ClaimId, ClaimState},
     host::{Host, JobOutcome},
     timing::{FENCE_TIMEOUT, LOOKUP_INTERVAL, SYNC_INTERVAL},
@@ -43,23 +44,21 @@ impl HoldKeeper {
         Ok(())
     }
 
-    /// Asks the siblings that have not answered since the last join for the outcomes and the counted time that this agent lacks.
+    /// Asks the siblings that have not answered since the last join for the outcomes and the ages that this agent lacks.
     async fn fetch_sibling_outcomes(&self, host: &impl Host) {
-        let (ids, siblings, may_lack_time) = {
+        let (ids, siblings) = {
             let state = &mut *self.state.lock();
             if state.unasked_siblings.is_empty() {
                 return;
             }
-            let may_lack_time = state.read_expiry_clocks(host).has_gap()
-                || (state.membership.list_shards()).any(|id| host.get_ledger_time(id).is_none());
             let claims = (state.store.list_claims())
                 .filter(|claim| claim.is_unsettled() || claim.state == ClaimState::Unknown);
             let siblings = state.unasked_siblings.clone();
             let ids = Vec::from_iter(claims.map(|claim| claim.id));
-            (ids, siblings, may_lack_time)
+            (ids, siblings)
         };
         let mut requests = Vec::from_iter(ids.chunks(MAX_WRITTEN_ENTRY_COUNT));
-        if requests.is_empty() && may_lack_time {
+        if requests.is_empty() {
             requests.push(&[]);
         }
         let fetch_outcomes = async |index| {
@@ -67,12 +66,9 @@ impl HoldKeeper {
                 let call =
                     host.call_sibling(index, wire::encode(&SiblingMessage::Get(ids.to_vec())));
                 let reply = timeout(FENCE_TIMEOUT, call).await.ok()??;
-                let (claims, clocks): (Vec<_>, _) = wire::decode(&reply).ok()?;
+                let (claims, ages): (Vec<_>, AgeReport) = wire::decode(&reply).ok()?;
                 self.merge_claims(&claims);
-                let state = &mut *self.state.lock();
-                // The sibling has counted the time since this agent's last reading too.
-                state.read_expiry_clocks(host);
-                state.clocks.merge_clocks(clocks);
+                self.state.lock().age_clock.merge_report(ages);
             }
             self.state.lock().unasked_siblings.remove(&index);
             Some(())

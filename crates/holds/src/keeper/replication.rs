@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{HoldError, HoldKeeper, State};
 use crate::{
     claim::{Claim, ClaimId, ClaimState},
-    expiry::CountedClocks,
     file::{FileWrite, Frame},
     host::Host,
     timing::{FENCE_TIMEOUT, REPLICATION_TIMEOUT, RETRY_DELAY, SYNC_INTERVAL},
@@ -39,7 +38,7 @@ pub(super) enum SiblingMessage {
     Joined(Box<HoldRegister>),
     /// Aborts the undecided changes of the hold with this ID. The [`Reply`] has its changed claims.
     Prepare(String),
-    /// Asks for the claims with these IDs, and the receiver's clocks.
+    /// Asks for the claims with these IDs, and the receiver's ages.
     Get(Vec<ClaimId>),
     /// Asks whether the fenced agent with this index would confirm the receiver's claims in time.
     Probe(u8),
@@ -53,11 +52,6 @@ struct Reply {
 }
 
 impl State {
-    fn copy_clocks(&mut self, host: &impl Host) -> CountedClocks {
-        self.read_expiry_clocks(host);
-        self.clocks.clone()
-    }
-
     pub(super) fn encode_reply<'a>(
         &self,
         claims: impl Iterator<Item = &'a Arc<Claim>>,
@@ -136,8 +130,9 @@ impl HoldKeeper {
                         cursors: state.list_durable_cursors(),
                         join,
                         fences,
-                        clocks: state.copy_clocks(host),
-                        clocks_read_at: state.clocks_read_at,
+                        ages: state.read_expiry_clocks(host).ages.build_report(),
+                        shard_clocks: state.shard_clocks.clone(),
+                        ages_read_at: host.read_boot_time(),
                         previous_nonce: last_nonce.replace(nonce).filter(|_| !is_replacement),
                     },
                     secret: host.get_secret(),
@@ -198,9 +193,9 @@ impl HoldKeeper {
             SiblingMessage::Prepare(hold_id) => Some(self.answer_preparation(&hold_id).await),
             SiblingMessage::Get(ids) => {
                 let state = &mut *self.state.lock();
-                let clocks = state.copy_clocks(host);
+                let ages = state.age_clock.read_ages().build_report();
                 let claims = ids.into_iter().filter_map(|id| state.store.get_claim(id));
-                Some(wire::encode(&(Vec::from_iter(claims), clocks)))
+                Some(wire::encode(&(Vec::from_iter(claims), ages)))
             }
             SiblingMessage::Probe(index) => {
                 let reply = timeout(

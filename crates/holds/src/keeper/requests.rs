@@ -68,6 +68,7 @@ impl HoldKeeper {
                 .filter(|&id| state.membership.has_joined((shard, id)))
         };
         let recovery_id = self.wait_for_catch_up(find_recovery_id).await?;
+        let created_at = (self.state.lock().age_clock).read_time(|| host.create_rng().random());
         let claim = Arc::new(Claim {
             recovery_id,
             copy_shard: self.find_copy_shard(shard)?,
@@ -88,6 +89,8 @@ impl HoldKeeper {
             timeout_ms: new_claim.timeout_ms,
             expires_at: (new_claim.deadline)
                 .add_ms(new_claim.ttl_ms.saturating_sub(new_claim.timeout_ms.into())),
+            created_at: Some(created_at),
+            lead_ms: (host.get_expiry_clock(shard)).map_or(0, |clock| clock.lead_ms),
             version: 0,
             state: ClaimState::Submitted,
         });

@@ -1,4 +1,4 @@
-//! An expired hold neither counts again nor can be funded, whatever gap a shard reports later.
+//! No hold ends early. An expired one neither counts again nor can be funded, whatever gap a shard reports later.
 
 use std::rc::Rc;
 
@@ -30,6 +30,18 @@ async fn expire_hold(world: &Rc<World>) {
 /// Makes `shard` report the time since `start` as a gap, as it does after a restore of a backup from then.
 fn report_gap(world: &World, shard: usize, start: Timestamp) {
     world.shards.borrow_mut()[shard].clock_gap = Some((start, world.get_time()));
+}
+
+fn stop_shard(world: &World) {
+    world.shards.borrow_mut()[0].stopped_at = Some(world.get_time());
+    world.set_shard_down(0, true);
+}
+
+/// Starts shard 0 at the ledger time of its stop, so that it reports no gap.
+fn resume_shard(world: &World) {
+    let stopped_at = world.shards.borrow_mut()[0].stopped_at.take();
+    world.resume_time(stopped_at.unwrap());
+    world.set_shard_down(0, false);
 }
 
 async fn assert_expired(process: &Process, shard: u16) {
@@ -68,17 +80,18 @@ fn agent_that_was_down_gets_the_counted_time_from_its_sibling() {
 }
 
 #[test]
-fn hold_counts_through_a_stop_of_its_shard_which_an_agent_that_starts_meanwhile_measures() {
+fn hold_ends_in_time_at_an_agent_that_starts_during_a_stop_of_its_shard() {
     run_world(0, 1, 2, async |world| {
         place_hold(world).await;
         world.set_shard_down(0, true);
         world.unknown_clock.set(Some((0, ShardId(0))));
         let stopped_at = world.get_time();
         world.restart_agent(0);
-        sleep_ms(2 * TTL_MS).await;
         let process = world.get_process(0);
+        sleep_ms(TTL_MS - 1000).await;
         assert_eq!(process.count_cents(1).await, Some(700));
-        assert_eq!(process.fund_hold(None, None).await, Err(HoldError::Overdue));
+        sleep_ms(2000).await;
+        assert_expired(&process, 1).await;
         report_gap(world, 0, stopped_at);
         world.set_shard_down(0, false);
         world.unknown_clock.set(None);
@@ -132,19 +145,6 @@ fn hold_from_after_a_gap_ends_in_time() {
         assert_eq!(process.count_cents(0).await, Some(700));
         sleep_ms(1000).await;
         assert_expired(&process, 0).await;
-    })
-}
-
-#[test]
-fn time_that_an_agent_has_counted_in_a_gap_outlasts_its_file() {
-    run_world(0, 1, 1, async |world| {
-        let start = place_hold(world).await;
-        expire_hold(world).await;
-        report_gap(world, 0, start);
-        world.restart_agent(0);
-        sleep_ms(2000).await;
-        world.replace_file(0, Vec::new());
-        assert_expired(&world.get_process(0), 0).await;
     })
 }
 
@@ -224,16 +224,12 @@ fn smaller_renewal_is_funded_while_a_gap_extends_the_first_claim() {
 }
 
 #[test]
-#[should_panic(expected = "HOLD4: a hold outlasts its time to live")]
 fn hold_ends_in_time_while_its_shard_is_stopped() {
     run_world(0, 1, 2, async |world| {
         place_hold(world).await;
-        world.set_shard_down(0, true);
-        world.unknown_clock.set(Some((0, ShardId(0))));
-        sleep_ms(2 * TTL_MS).await;
-        let cents = world.get_process(0).count_cents(1).await.unwrap();
-        assert_ne!(cents, 700, "HOLD4: a hold outlasts its time to live");
-        assert_eq!(cents, 0);
+        stop_shard(world);
+        sleep_ms(TTL_MS + 1).await;
+        assert_expired(&world.get_process(0), 1).await;
     })
 }
 
@@ -254,5 +250,90 @@ fn siblings_count_a_stop_once_if_its_gap_also_contains_a_step() {
         for index in [0, 1] {
             assert_eq!(world.get_process(index).count_cents(0).await, Some(700));
         }
+    })
+}
+
+#[test]
+fn hold_that_expires_in_a_stop_stays_expired_when_its_shard_resumes_at_the_former_time() {
+    run_world(0, 2, 2, async |world| {
+        place_hold(world).await;
+        sleep_ms(TTL_MS - 3000).await;
+        stop_shard(world);
+        sleep_ms(7000).await;
+        resume_shard(world);
+        for index in [0, 1] {
+            assert_expired(&world.get_process(index), 1).await;
+        }
+    })
+}
+
+#[test]
+fn stop_from_before_a_hold_does_not_count_at_a_sibling_that_returns_after_a_step() {
+    run_world(0, 2, 1, async |world| {
+        world.agents.borrow_mut()[1].keeps_boot = true;
+        world.crash_agent(1);
+        stop_shard(world);
+        sleep_ms(TTL_MS).await;
+        resume_shard(world);
+        sleep_ms(2000).await;
+        place_hold(world).await;
+        world.step_clocks(TTL_MS);
+        world.restart_agent(1);
+        for (duration_ms, expected_cents) in [(TTL_MS - 2000, 700), (2000, 0)] {
+            sleep_ms(duration_ms).await;
+            for index in [0, 1] {
+                let cents = world.get_process(index).count_cents(0).await;
+                assert_eq!(cents, Some(expected_cents));
+            }
+        }
+    })
+}
+
+/// Lets a hold expire in a stop of its shard, and funds it without the file. `lead_ms` is ledger time's lead at its creation.
+async fn fund_hold_after_lost_stop(world: &Rc<World>, lead_ms: u64) -> Result<u64, HoldError> {
+    world.clock_lead_ms.set(lead_ms);
+    place_hold(world).await;
+    stop_shard(world);
+    sleep_ms(TTL_MS + 2000).await;
+    assert_expired(&world.get_process(0), 1).await;
+    world.crash_agent(0);
+    resume_shard(world);
+    world
+        .clock_lead_ms
+        .set(lead_ms.saturating_sub(TTL_MS + 2000));
+    world.replace_file(0, Vec::new());
+    world.get_process(0).fund_hold(None, None).await
+}
+
+#[test]
+fn expired_hold_is_not_funded_after_a_stop_that_has_only_reduced_the_lead_of_its_shard() {
+    let result = run_world(0, 1, 2, async |world| {
+        fund_hold_after_lost_stop(world, HOUR_MS).await
+    });
+    assert_eq!(result, Err(HoldError::Overdue));
+}
+
+#[test]
+#[should_panic(expected = "HOLD7: an expired hold is funded")]
+fn expired_hold_is_not_funded_after_a_stop_that_no_clock_and_no_file_shows() {
+    let result = run_world(0, 1, 2, async |world| {
+        fund_hold_after_lost_stop(world, 0).await
+    });
+    assert_ne!(result, Ok(700), "HOLD7: an expired hold is funded");
+    assert_eq!(result, Err(HoldError::Overdue));
+}
+
+#[test]
+fn hold_that_only_its_shard_has_ended_stays_expired_at_an_agent_that_starts_during_a_stop() {
+    run_world(0, 1, 2, async |world| {
+        place_hold(world).await;
+        world.crash_agent(0);
+        sleep_ms(TTL_MS / 2).await;
+        world.restart_agent(0);
+        sleep_ms(TTL_MS / 2 + 2000).await;
+        stop_shard(world);
+        world.unknown_clock.set(Some((0, ShardId(0))));
+        world.restart_agent(0);
+        assert_expired(&world.get_process(0), 1).await;
     })
 }

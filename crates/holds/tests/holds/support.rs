@@ -10,8 +10,8 @@ use std::{
 };
 
 use bulwark_holds::{
-    BookedLoans, BootTime, ClaimId, ClockReading, FileWrite, FundedLoan, HoldError, HoldKeeper,
-    Host, JobOutcome, NewClaim,
+    BookedLoans, BootTime, ClaimId, FileWrite, FundedLoan, HoldError, HoldKeeper, Host, JobOutcome,
+    NewClaim,
 };
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes, PositionQuery},
@@ -53,6 +53,8 @@ pub struct TestShard {
     pub jobs: BTreeMap<JobId, JobOutcome>,
     /// An interval that has elapsed, and that its replicas have not measured.
     pub clock_gap: Option<(Timestamp, Timestamp)>,
+    /// The ledger time that agents have read last, while it is stopped.
+    pub stopped_at: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -95,7 +97,7 @@ pub struct World {
     /// What a starting agent knows.
     first_shard_count: u16,
     started_at: Instant,
-    skipped_ms: Cell<u64>,
+    skipped_ms: Cell<i64>,
 }
 
 /// Runs `test` in virtual time, once all agents have joined.
@@ -195,7 +197,21 @@ pub fn mask_outcomes(table: &HoldTable) -> HoldTable {
 
 impl World {
     pub fn get_time(&self) -> Timestamp {
-        START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64 + self.skipped_ms.get())
+        let time = START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64);
+        Timestamp(time.0.saturating_add_signed(self.skipped_ms.get()))
+    }
+
+    fn read_boot_time(&self, agent: &TestAgent) -> BootTime {
+        BootTime {
+            boot_id: agent.boot_id,
+            elapsed_ms: self.started_at.elapsed().as_millis() as u64,
+        }
+    }
+
+    /// Continues ledger time from the earlier `time`, as a stopped shard does if its wall clocks are behind that.
+    pub fn resume_time(&self, time: Timestamp) {
+        let lost_ms = self.get_time().get_ms_since(time);
+        self.skipped_ms.set(self.skipped_ms.get() - lost_ms as i64);
     }
 
     /// Like [`Self::skip_time`], for a step of the replicas' clocks that no monotonic clock confirms.
@@ -207,7 +223,8 @@ impl World {
 
     /// Advances ledger time without running the periodic tasks.
     pub fn skip_time(&self, duration_ms: u64) {
-        self.skipped_ms.set(self.skipped_ms.get() + duration_ms);
+        self.skipped_ms
+            .set(self.skipped_ms.get() + duration_ms as i64);
     }
 
     pub fn draw_below(&self, end: usize) -> usize {
@@ -326,10 +343,11 @@ impl World {
         self.crash_agent(index);
         {
             let agent = &mut self.agents.borrow_mut()[usize::from(index)];
-            let keeper = HoldKeeper::new(index, &self.secret.borrow(), &agent.file);
+            agent.boot_id += u128::from(!agent.keeps_boot);
+            let now = self.read_boot_time(agent);
+            let keeper = HoldKeeper::new(index, &self.secret.borrow(), &agent.file, now);
             keeper.add_shards((0..self.first_shard_count).map(ShardId));
             agent.keeper = Some(keeper.into());
-            agent.boot_id += u128::from(!agent.keeps_boot);
         }
         let process = self.get_process(index);
         self.spawn_task(
@@ -528,24 +546,25 @@ impl Host for Process {
         (self.world.unknown_clock.get() != Some((self.index, shard))).then(|| self.world.get_time())
     }
 
-    fn get_expiry_clock(&self, shard: ShardId) -> Option<ClockReading> {
+    fn get_expiry_clock(&self, shard: ShardId) -> Option<ExpiryClock> {
         let (time, world) = (self.get_ledger_time(shard)?, &self.world);
-        let shard_gap = world.shards.borrow()[usize::from(shard.0)].clock_gap;
-        Some(ClockReading {
-            clock: ExpiryClock {
-                time,
-                lead_ms: world.clock_lead_ms.get(),
-                gaps: Vec::from_iter(world.clock_steps.borrow().iter().copied().chain(shard_gap)),
-            },
-            extrapolated_time: time,
+        let shard = &world.shards.borrow()[usize::from(shard.0)];
+        Some(ExpiryClock {
+            time: shard.stopped_at.unwrap_or(time),
+            lead_ms: world.clock_lead_ms.get(),
+            gaps: Vec::from_iter(
+                world
+                    .clock_steps
+                    .borrow()
+                    .iter()
+                    .copied()
+                    .chain(shard.clock_gap),
+            ),
         })
     }
 
     fn read_boot_time(&self) -> BootTime {
-        BootTime {
-            boot_id: self.world.agents.borrow()[usize::from(self.index)].boot_id,
-            elapsed_ms: self.world.started_at.elapsed().as_millis() as u64,
-        }
+        (self.world).read_boot_time(&self.world.agents.borrow()[usize::from(self.index)])
     }
 
     async fn sync_shard(&self, id: ShardId, request: HoldSync) -> Option<HoldPage> {

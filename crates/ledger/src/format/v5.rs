@@ -24,7 +24,7 @@ define_stored_types! {
     struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64 };
     struct HoldRegister = hold_table::HoldRegister {
         agents: [HoldAgent; 8], histories: Vec<(u16, u64)>, retired_shards: Vec<u16>, restored_histories: Vec<(u16, u64)>, loss_accepted_at: u64,
-    } defaults { no_holds_revision: 0, latest_booking: Default::default(), elapsed_intervals: Default::default() };
+    } defaults { no_holds_revision: 0, latest_booking: Default::default() };
     struct HoldEntry = hold_table::HoldEntry { key: [u8; 16], version: u64, expires_at: u64, ciphertext: Bytes };
     struct ClaimWrite = hold_table::ClaimWrite { recovery_id: u64, covered_epochs: [u64; 8], entry: HoldEntry };
     struct HoldTable = hold_table::HoldTable {

@@ -26,7 +26,7 @@ define_stored_types! {
     struct HoldAgent = hold_table::HoldAgent { epoch: u64, min_epoch: u64 };
     struct HoldRegister = hold_table::HoldRegister {
         agents: [HoldAgent; 8], histories: Vec<(u16, u64)>, retired_shards: Vec<u16>, restored_histories: Vec<(u16, u64)>, loss_accepted_at: u64,
-        no_holds_revision: u64, latest_booking: u64, elapsed_intervals: Vec<((u64, u64), u16)>,
+        no_holds_revision: u64, latest_booking: u64,
     };
     struct HoldEntry = hold_table::HoldEntry { key: [u8; 16], version: u64, expires_at: u64, ciphertext: Bytes };
     struct ClaimWrite = hold_table::ClaimWrite { recovery_id: u64, covered_epochs: [u64; 8], entry: HoldEntry };

@@ -32,12 +32,6 @@ impl Ledger {
     ) -> Result<HoldPage, RequestError> {
         let history_count = request.register.count_histories();
         check_count("histories", history_count, HoldRegister::MAX_HISTORY_COUNT)?;
-        let interval_count = request.register.elapsed_intervals.len();
-        check_count(
-            "elapsed_intervals",
-            interval_count,
-            HoldRegister::MAX_INTERVAL_COUNT,
-        )?;
         check_count("entries", request.entries.len(), MAX_WRITTEN_ENTRY_COUNT)?;
         request.entries.iter().try_for_each(check_entry)?;
         self.require_unsealed()?;

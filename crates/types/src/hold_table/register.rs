@@ -38,15 +38,11 @@ pub struct HoldRegister {
     pub no_holds_revision: u64,
     /// The highest `as_of` of a book that has ended a hold.
     pub latest_booking: Timestamp,
-    /// The start, the end and the shard of the latest parts of the expiry clocks' gaps that an agent has measured.
-    pub elapsed_intervals: BTreeSet<((Timestamp, Timestamp), ShardId)>,
 }
 
 impl HoldRegister {
     /// Most elements of `histories` and `restored_histories` together.
     pub const MAX_HISTORY_COUNT: usize = 4096;
-    /// Most elements of `elapsed_intervals`. It is part of the ledger's stored format.
-    pub const MAX_INTERVAL_COUNT: usize = 64;
 
     /// Keeps the higher of each two values.
     pub fn merge_register(&mut self, other: &Self) {
@@ -60,10 +56,6 @@ impl HoldRegister {
         self.loss_accepted_at = self.loss_accepted_at.max(other.loss_accepted_at);
         self.no_holds_revision = self.no_holds_revision.max(other.no_holds_revision);
         self.latest_booking = self.latest_booking.max(other.latest_booking);
-        self.elapsed_intervals.extend(&other.elapsed_intervals);
-        while self.elapsed_intervals.len() > Self::MAX_INTERVAL_COUNT {
-            self.elapsed_intervals.pop_first();
-        }
     }
 
     /// Returns what [`Self::MAX_HISTORY_COUNT`] limits.
