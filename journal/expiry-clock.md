@@ -13,7 +13,7 @@ A step cannot be told from a pause that stopped the monotonic clocks, and after 
 | A second time that catches up at twice the real rate | Early by the duration of the error |
 | A second time that only ever advances by measured intervals | After a week's outage every new hold would last a week longer, for up to the longest time to live, which is 180 days |
 | End the leader's term at a step, and skip all gaps between terms | An election for each step, and nothing that agents could use |
-| Each agent's own monotonic clock | Siblings would disagree, and a restart forgets it |
+| Only each agent's own monotonic clock | Siblings would disagree, and a restart forgets it |
 | **The list of unmeasured intervals** | Chosen. Only what began before a gap is delayed by it. |
 
 None of the others was built.
@@ -21,8 +21,10 @@ None of the others was built.
 ## Design
 
 Each replica notes since when its ledger time has advanced no faster than its monotonic clock. The leader logs that interval every 5 s, and whatever no interval covers is a gap.
-Followers measure too, so an election leaves none. The directory has the list up to the present, and an agent advances it by its own monotonic clock, so a step never reaches it without its gap.
-It advances by at most 4 s, and [closes the gaps over time that it or a sibling has counted](bugs/gap-revives-expired-holds.md), also after a restart.
+Followers measure too, so an election leaves none. The directory has the list up to the present.
+
+**Agents measure each claim's age too, and the larger of the two ages counts.** A claim has a reading of its creating process's monotonic clock. An agent that sees it at its own time `m` knows that this claim, and every earlier one of that process, is at least `now - m` old.
+It keeps up to 64 such observations, in its file too, and exchanges them with its siblings. No ledger time enters them, so no step or stop can be mistaken for another. [The bug's entry](bugs/gap-revives-expired-holds.md) has the designs that this replaced.
 
 A shard that has stayed ahead of corrected clocks must not judge other shards' holds by its time. So the clock also has that lead, which is subtracted for them.
 

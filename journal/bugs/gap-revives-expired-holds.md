@@ -53,14 +53,33 @@ clock is no evidence: after a step of its own, it is ahead by an unknown time. S
 **Cost.** A hold that counts after its `expires_at`, or while the replicas' clocks are wrongly past that, gets 503 for a funding.
 An agent writes its file once a second while it stores an expired claim. The register has up to 64 intervals.
 
-## Open: two more wrong approvals
+## Two more wrong approvals, and the redesign
 
-A further independent model tester showed both on processes with 2b2fb5bb. Neither has an attempt or a test yet.
+A further independent model tester showed both on processes with 2b2fb5bb. The fix below replaces the extrapolation, the closing of gaps and the register's intervals, which the sections above describe.
 
 | Trigger | Result | Cause, from reading |
 |---|---|---|
 | The shard's clocks step back by 120 s. Its replicas stop for 7 s, from 1.8 s before a hold's expiry. | A rival is approved in another shard, and then both are funded | The agent counts 4 s by itself, and then takes the returning shard's earlier time. No gap exists to close. |
 | One agent stops. The shard stops for 22 s, and its clocks resume where they stopped. A hold of 40 s is placed, the clocks step to true time, and the agent starts. | The hold ends after 18 s | The returning agent has measured 22 s more than the shard, and takes the later step for that stop |
 
-**Every wrong approval of this entry comes from time that an agent counts by itself.** If only the shard's measured time ended holds, they could be late and never early, and the extrapolation and the closing of gaps could go.
-The price is the wrong decline that they were added for: each stop of a whole shard would extend its holds. That was not built.
+**Cause.** Every wrong approval of this entry came from mapping an agent's measured time onto ledger time. Two readings of a shard's clock do not show where between them the time has passed.
+
+| Option | Result |
+|---|---|
+| Only the shard's measured time ends a hold | Not built. Every stop of a shard would extend its holds, and a restore would revive them. A directory is also up to 5 s ahead of the log, so the first wrong approval would stay. |
+| Close a gap only if it is the sole one between two readings | Not built. A step and a stop can be one gap, which siblings close differently. |
+| Each agent stores when it first saw each claim | Not built. A restore returns the claims that it has removed, without their ages, and siblings would exchange a value for each claim. |
+| Continue the creating process's clock at every agent | Wrong: if that process's host pauses, its later claims are born old at its siblings. |
+| **The same, only for claims from before each observation** | Chosen. Each age is a lower bound by construction. |
+
+**Fix.** [A hold ends by the larger of two measured ages](../expiry-clock.md#design), its shard's and the agents'. It now also ends in time while its shard is silent.
+A funding measures the claim's age by the replicas' wall clocks, for which the claim stores its shard's lead.
+
+**Tests.** `hold_that_expires_in_a_stop_stays_expired_when_its_shard_resumes_at_the_former_time`, `stop_from_before_a_hold_does_not_count_at_a_sibling_that_returns_after_a_step`, `hold_ends_in_time_while_its_shard_is_stopped`,
+`expired_hold_is_not_funded_after_a_stop_that_has_only_reduced_the_lead_of_its_shard`, and the seeded tests of `ages.rs`.
+
+**Cost.** A claim has about 15 more bytes. Each join asks the siblings once. The shards no longer store what agents have measured, so a stop extends a hold if every file is lost at any later time, and not only before the shard is back.
+`time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` asserted the former, and is gone with the tests of the deleted functions. Holds from before the upgrade have only their shard's age.
+
+**Open.** A funding needs an upper bound on the age, and has only the replicas' wall clocks for the time of a stop. If those fall behind during the hold's life, and the funding agent lacks the age that another has measured, no running process can tell the stop from none.
+The remaining choice is to refuse every funding after every stop of a shard.
