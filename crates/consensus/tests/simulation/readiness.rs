@@ -63,6 +63,21 @@ fn an_excluded_replica_completes_a_majority() {
 }
 
 #[test]
+#[should_panic(expected = "KH2: four running replicas have no leader")]
+fn four_replicas_serve_after_a_restart_of_all_five() {
+    simulate(0, |world| async move {
+        start_loaded_shard(&world).await;
+        (0..5).for_each(|index| world.crash_replica(index));
+        (0..4).for_each(|index| world.start_replica(index));
+        sleep_ms(10_000).await;
+        assert!(
+            world.find_leader().is_some(),
+            "KH2: four running replicas have no leader"
+        );
+    });
+}
+
+#[test]
 fn a_follower_reports_lag_only_while_it_lacks_entries() {
     simulate(0, |world| async move {
         world.config.lock().snapshot_interval = Duration::from_secs(1);

@@ -353,3 +353,23 @@ fn full_table_gets_one_write_a_second_and_the_change_once_it_has_space() {
         assert_eq!(world.shards.borrow()[2].table.entries.size(), 1);
     })
 }
+
+#[test]
+#[should_panic(expected = "KH16: a declined claim keeps its entry")]
+fn declined_claim_takes_no_space_in_a_table_for_its_time_to_live() {
+    run_world(0, 1, 1, async |world| {
+        let request = build_request("h-1", 700);
+        let process = world.get_process(0);
+        process
+            .run_check(request, bulwark_holds::JobOutcome::Declined)
+            .await;
+        sleep_ms(5000).await;
+        assert_eq!(process.count_cents(0).await, Some(0));
+        let table = &world.shards.borrow()[0].table;
+        let time = world.get_time().add_ms(HOUR_MS / 2);
+        assert!(
+            table.entries.is_empty() || table.find_expired_entry(time).is_some(),
+            "KH16: a declined claim keeps its entry"
+        );
+    })
+}

@@ -417,3 +417,28 @@ fn older_file_gives_no_vote_without_a_hold_after_the_recovery_of_the_sole_shard(
         assert_ne!(cents, Some(0), "KL5: a vote lacks an approved hold");
     })
 }
+
+#[test]
+#[should_panic(expected = "KH9: the bank is missing")]
+fn bank_contributes_after_the_recovery_of_the_sole_shard_while_an_agent_is_down() {
+    run_world(0, 2, 1, async |world| {
+        let backup = world.shards.borrow()[0].clone();
+        let request = build_request("h-1", 700);
+        world.get_process(0).run_check(request, Approved).await;
+        world.crash_agent(1);
+        world.recover_shard(0, &backup);
+        assert!(is_voting(world, 0, 700).await, "KH9: the bank is missing");
+    })
+}
+
+#[test]
+#[should_panic(expected = "KH10: the bank is missing")]
+fn agent_without_its_file_contributes_while_one_of_three_shards_is_down() {
+    run_world(0, 1, 3, async |world| {
+        let request = build_request("h-1", 700);
+        world.get_process(0).run_check(request, Approved).await;
+        world.set_shard_down(2, true);
+        world.replace_file(0, Vec::new());
+        assert!(is_voting(world, 0, 700).await, "KH10: the bank is missing");
+    })
+}
