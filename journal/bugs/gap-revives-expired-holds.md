@@ -76,7 +76,7 @@ A further independent model tester showed both on processes with 2b2fb5bb. The f
 A funding measures the claim's age by the replicas' wall clocks, for which the claim stores its shard's lead.
 
 **Tests.** `hold_that_expires_in_a_stop_stays_expired_when_its_shard_resumes_at_the_former_time`, `stop_from_before_a_hold_does_not_count_at_a_sibling_that_returns_after_a_step`, `hold_ends_in_time_while_its_shard_is_stopped`,
-`expired_hold_is_not_funded_after_a_stop_that_has_only_reduced_the_lead_of_its_shard`, and the seeded tests of `ages.rs`.
+`expired_hold_is_not_funded_after_a_stop_that_has_only_reduced_the_lead_of_its_shard`, and the seeded tests of `ages.rs`. The first four fail on cbfbf599. The testers' six runs on processes pass.
 
 **Cost.** A claim has about 15 more bytes. Each join asks the siblings once. The shards no longer store what agents have measured, so a stop extends a hold if every file is lost at any later time, and not only before the shard is back.
 `time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` asserted the former, and is gone with the tests of the deleted functions. Holds from before the upgrade have only their shard's age.
