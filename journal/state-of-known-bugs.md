@@ -134,7 +134,7 @@ A script checked that each named test is in the source, and that it is marked as
 | LOAD8 | A review drained its group | fixed | `background_rows_keep_the_reserve_of_their_only_group`. [Entry](bugs/review-drains-its-only-group.md). |
 | LOAD9 | A backlog costs small banks their checks | open | The model passes `backlog_with_long_timeouts_costs_a_small_bank_nothing`, and the script fails on a busy host. No expected failure. [Entry](bugs/backlog-refuses-short-timeouts.md). |
 | LOAD10 | An idle shard refuses short timeouts | open | `test_idle_shard_admits_checks_with_a_short_timeout` (xfail). [Entry](bugs/backlog-refuses-short-timeouts.md). |
-| TOOL1 | `batch` approved on shifted cells | open | Narrowed: `split_amount_is_refused_in_a_row_that_omits_a_cell`. `480,00` in a row that omits a cell remains, without an expected failure. [Entry](bugs/batch-approves-shifted-cells.md). |
+| TOOL1 | `batch` approved on shifted cells | fixed | `split_amount_is_refused_in_a_row_that_omits_a_cell`. [Entry](bugs/batch-approves-shifted-cells.md). |
 | TOOL2 | `batch` dropped rows and results | fixed | `error_names_the_line_and_the_column`, `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-drops-rows-and-results.md). |
 | TOOL3 | `batch` gave up on rows | fixed | `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-gives-up-on-rows.md). |
 | TOOL4 | `batch` aborted on a closed pipe | fixed | `test_closed_output_pipe_does_not_abort_the_command`. [Entry](bugs/batch-aborts-on-closed-pipe.md). |
@@ -158,7 +158,7 @@ A script checked that each named test is in the source, and that it is marked as
 | KW3 | An older hold file while two outages swap | no fix | As KL5: `older_file_gives_no_vote_without_a_hold_while_the_outages_of_two_shards_swap` (xfail). [Entry](bugs/single-copy-misses-hold.md). |
 | KW4 | A branch's wrong unit, and a cast ID | open | The cast is SOURCE12, which is fixed. The unit is SOURCE11. |
 | KW5 | A fault that the control relation shares | no fix | The database and its log equal a correct one: `half_loaded_table_that_the_control_relation_reads_too_is_refused` (xfail). [Entry](hidden-debt-third-attempts.md). |
-| KW6 | A damaged index, and a drill | open | Fixed for written rows: `loan_that_a_damaged_partial_index_lacks_counts_at_once`. No fix for `unchanged_row_that_a_damaged_index_lacks_counts_at_once` (xfail) and `standby_that_is_promoted_while_its_unreachable_primary_books_loans_is_not_used` (xfail). An expression with a backslash is open, without an expected failure. [Entry](bugs/postgresql-damaged-index.md). |
+| KW6 | A damaged index, and a drill | no fix | Fixed for written rows: `loan_that_a_damaged_partial_index_lacks_counts_at_once`. No fix for `unchanged_row_that_a_damaged_index_lacks_counts_at_once` (xfail) and `standby_that_is_promoted_while_its_unreachable_primary_books_loans_is_not_used` (xfail). [Entry](bugs/postgresql-damaged-index.md). |
 | KW7 | A faulty export with matching totals | no fix | It equals a correct book: `export_that_omits_a_loan_from_its_rows_and_its_totals_is_refused` (xfail). [Entry](hidden-debt-third-attempts.md). |
 | KW8 | An ID that became another valid one | no fix | It equals a correct book: `id_that_is_mistyped_into_another_valid_one_is_refused` (xfail). [Entry](hidden-debt-third-attempts.md). |
 | KW9 | A truncated plain book | no fix | It equals a correct book: `plain_book_that_is_cut_at_a_line_end_is_refused` (xfail). [Entry](hidden-debt-third-attempts.md). |

@@ -23,5 +23,14 @@
 **Cost.** A true amount below $10 before a cell of three digits needs quotes. An unquoted decimal comma, as in `4800,50` before an omitted `reference`, equals a correct row, and stays undetected.
 
 A later independent model tester passed that check with a no-break space, a leading zero and a suffix such as `kr`. It now ignores what precedes the first group and follows the second. The same test has those rows.
-That also refuses a correct row with an amount below 1,000 cents before a cell such as `550e8400`, with an error that names the remedy.
-A decimal comma, as in `480,00`, and a space after the comma still pass in a row that omits a cell. That is open, and has no test.
+That also refused a correct amount before a cell such as `550e8400`, and still passed `480,00` and a space after the comma.
+
+## Two rules
+
+Every row has the header's cell count, whichever column is last. And two unquoted cells are refused if all of their text reads as one amount: digits, the comma, a group or a fraction of two digits, and at most a currency without digits. That replaces the rules for prefixes and suffixes.
+
+`48000,17` is also a payment and a row number. It passes if the file has an integer of another length in that column, and is refused otherwise. In such a file, a row that has both a decimal comma and no reference equals a correct one. So does a fraction of one digit.
+
+**Tests.** Further rows in `split_amount_is_refused_in_a_row_that_omits_a_cell`, and `numeric_references_are_no_parts_of_amounts`.
+
+**Cost.** A trailing delimiter needs one in the header too. References such as `01`, or only of two digits, need quotes after a positive amount.

@@ -3,6 +3,8 @@
 //! Invariant: a file with any malformed row gives no request, and no column is ignored, since a misspelled optional
 //! amount would change verdicts.
 
+mod split_amounts;
+
 use std::{borrow::Cow, fs, path::Path};
 
 use anyhow::{Context, bail, ensure};
@@ -11,6 +13,8 @@ use bulwark_positions::RecordReader;
 use bulwark_types::options::Priority;
 use encoding_rs::{Encoding, UTF_8};
 use serde_json::{Value, json, value::RawValue};
+
+use self::split_amounts::SplitAmounts;
 
 /// Leaves time to wait for spare capacity.
 const DEFAULT_TIMEOUT_MS: u32 = 30_000;
@@ -92,12 +96,13 @@ fn visit_csv_rows(
     let delimiter = (text.bytes().find(|byte| DELIMITERS.contains(byte))).unwrap_or(b',');
     let mut reader = RecordReader::new(text.as_bytes(), delimiter);
     let (mut columns, mut line_number) = (None, 1);
+    let mut split_amounts = SplitAmounts::default();
     loop {
         let previous_start = reader.start;
         let has_record = reader.read_record();
         line_number += text[previous_start..reader.start].matches('\n').count() as u64;
         if !has_record.with_context(|| format!("line {line_number}"))? {
-            return Ok(());
+            return split_amounts.check_rows();
         }
         let cells = Vec::from_iter(reader.fields.iter().map(|field| field.decode_text()));
         if reader.fields.iter().all(|field| field.is_blank())
@@ -112,40 +117,13 @@ fn visit_csv_rows(
         match &columns {
             None => columns = Some(parse_header(&cells)?),
             Some(columns) => {
-                let request = parse_row(columns, &cells).and_then(|request| {
-                    check_digit_groups(columns, &reader, delimiter).map(|()| request)
-                });
-                visit(line_number, request)?
+                visit(line_number, parse_row(columns, &cells))?;
+                if delimiter == b',' {
+                    split_amounts.add_row(line_number, columns, &reader);
+                }
             }
         }
     }
-}
-
-/// Refuses two unquoted cells that also read as one amount with a separator of digit groups, such as `480,000` or
-/// `4,80,000`. In a row that omits a cell, the number of cells does not show that.
-fn check_digit_groups(
-    columns: &[String],
-    reader: &RecordReader,
-    delimiter: u8,
-) -> anyhow::Result<()> {
-    for (names, fields) in columns.windows(2).zip(reader.fields.windows(2)) {
-        let (head, tail) = (String::from_utf8_lossy(fields[0].bytes), fields[1].bytes);
-        // A space in a legacy encoding is a replacement character here.
-        let head = head.trim_start_matches(|character| !matches!(character, '1'..='9' | 'A'..='z'));
-        let group_length = tail.iter().take_while(|byte| byte.is_ascii_digit()).count();
-        let is_split_amount = delimiter == b','
-            && names.iter().any(|name| name.ends_with("_cents"))
-            && fields.iter().all(|field| !field.is_quoted)
-            && (1..=3).contains(&head.len())
-            && head.bytes().all(|byte| byte.is_ascii_digit())
-            && (group_length == 3 || (group_length == 2 && head.len() <= 2));
-        ensure!(
-            !is_split_amount,
-            "{} and the next cell also read as one amount; remove its separators, or quote one of the two cells",
-            names[0]
-        );
-    }
-    Ok(())
 }
 
 fn parse_header(cells: &[Cow<str>]) -> anyhow::Result<Vec<String>> {
@@ -192,11 +170,8 @@ fn parse_row(columns: &[String], cells: &[Cow<str>]) -> anyhow::Result<CheckRequ
             (_, cell) => request[column] = Value::from(cell),
         }
     }
-    // An unquoted delimiter moves a required last cell out of the columns, so empty cells after one hide none.
-    let last_name = columns.iter().rfind(|name| !name.is_empty());
     ensure!(
-        cells.len() == columns.len()
-            || last_name.is_some_and(|name| REQUIRED_COLUMNS.contains(&name.as_str())),
+        cells.len() == columns.len(),
         "the row has {} cells, but the header has {}; is a delimiter unquoted?",
         cells.len(),
         columns.len()
@@ -248,6 +223,15 @@ mod tests {
             "b-1,650000,0,\u{a0}480,000\u{a0}",
             "b-1,650000,0,0480,000",
             "b-1,650000,0,480,000kr",
+            "b-1,650000,0,480,00",
+            "b-1,650000,0,4800,50",
+            "b-1,650000,0,4800,50 €",
+            "b-1,650000,0,480, 000",
+            "b-1,650000,0,480 ,000",
+            "b-1,650000,0,+480,\u{a0}000",
+            "b-1,650000,0,48000,A-1\nb-2,650000,0,4800,50",
+            "b-1,650000,0,48000,1\nb-2,650000,0,4800,00",
+            "b-1,650000,0,48000,1\nb-2,650000,0,480,500",
         ] {
             let message = format!("{:#}", parse_row(row).expect_err(row));
             assert!(message.contains("also read as one amount"), "{message}");
@@ -257,17 +241,37 @@ mod tests {
             "b-1,650000,0,48000,123",
             "b-1,650000,0,0,123",
             "b-1,650000,0,480,2027",
+            "b-1,650000,0,0,17",
+            "b-1,650000,90000,950,550e8400-e29b-41d4-a716-446655440000",
+            "b-1,650000,90000,950,123-4567",
+            "b-1,650000,0,75,15/01/2027",
         ] {
-            assert_eq!(parse_row(row).unwrap().len(), 1);
+            assert_eq!(parse_row(row).expect(row).len(), 1);
         }
+    }
+
+    #[test]
+    fn numeric_references_are_no_parts_of_amounts() {
+        let header = CSV.lines().next().unwrap();
+        for numbers in [1..=20, 95..=120] {
+            let rows = numbers.map(|number| format!("b-1,650000,0,48000,{number}\n"));
+            let file = format!("{header},reference\n{}", String::from_iter(rows));
+            parse_requests(file.as_bytes(), None).unwrap();
+        }
+        let file = "reference,monthly_payment_cents,borrower_id,monthly_income_cents,requested_amount_cents\n00000123,950,b-1,650000,0";
+        parse_requests(file.as_bytes(), None).unwrap();
     }
 
     #[test]
     fn error_names_the_line_and_the_column() {
         let add_column = |name| CSV.replacen('\n', &format!(",{name}\n"), 1);
         let header = add_column("reference").replace("b-1,650000,0,0\n", "");
-        let files: [(Vec<u8>, &str); 15] = [
+        let files: [(Vec<u8>, &str); 16] = [
             (Vec::new(), "no checks"),
+            (
+                format!("{CSV}b-2,650000,4800,5,").into(),
+                "line 3: the row has 5 cells",
+            ),
             (
                 format!("{header}b-1,650000,0,480,000,").into(),
                 "line 2: the row has 6 cells",
