@@ -20,4 +20,4 @@ An independent model tester showed such reads for an index on `left(id, 1)`, sin
 
 **What remains.** SQL cannot name an index, so of two with equal columns and predicates only the planner's choice is checked, which is also the view's. No entry names an unchanged row, and a read gets the same bytes if that row does not exist. Only a scan finds it: `unchanged_row_that_a_damaged_index_lacks_counts_at_once` is the expected failure.
 
-A later independent model tester showed that an index on a `loan_id` expression with a backslash in a literal is not checked, since the server spells that literal differently. That is open, and has no test.
+A later independent model tester showed that an index on a `loan_id` expression with a backslash in a literal is not checked, since the server spells that literal differently. Literals, casts and collations are now left out of the comparison, since they do not change how selective an index is: `damaged_index_is_found_however_the_server_spells_its_expression`.

@@ -32,9 +32,13 @@ That tester also dated an export 5 s ahead of the server. The agent took that fo
 
 ## A control relation that mixes `now()` with stored times
 
-A further independent model tester found two cases.
+A further independent model tester found two cases. While no row had a stored time, the agent recorded `now()` as one, and refused the next export. And after a snapshot whose least time was `now()`, it tracked nothing until the next one, so yesterday's export replaced today's.
 
-- **Fixed.** While no row had a stored time, the agent recorded `now()` as one, and then refused the next export, also after a restart. The last stored time now stays, and its age limit runs until the next export or snapshot.
-  The test is `current_time_of_a_book_without_a_stored_as_of_refuses_no_later_export`.
-- **Open, and not attempted.** After a *snapshot* without a stored time, nothing is tracked until the next one, so an earlier export can replace a later one. A read could start to track once a changed loan's time is not its own.
-  The expected failure is `export_that_follows_a_snapshot_without_a_stored_as_of_is_not_replaced_by_an_earlier_one`.
+**Cause.** Whether the book had a stored `as_of` was a mode that each snapshot inferred from the least time of all rows, and that reads changed by rules of their own.
+
+**Fix.** The server leaves out the rows whose `as_of` is the transaction's `now()`, in a snapshot and in a read. The cursor has the least of the others, or none, whatever it had before. That deleted the mode, the rule that the last stored time stays, and the update of `as_of` in `apply_changes`.
+
+**Cost.** `clock_timestamp()` cannot be told from a source that is ahead, so it is refused where a read does not have the whole control record. A time that is over a minute ahead, or NULL in every row that is not current, now refuses the book beside `now()` rows too.
+Totals at snapshots only can be too slow for a read, so their `as_of` is read between snapshots only once the agent has seen a stored one.
+
+**Tests.** Four in `hidden_debt`, of which one compares the book's time with a query after random changes and reloads. The former expected failure is `export_that_follows_a_snapshot_without_a_stored_as_of_is_not_replaced_by_an_earlier_one`.

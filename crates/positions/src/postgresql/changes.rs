@@ -2,7 +2,7 @@
 //!
 //! Invariant: the book equals the relation as the cursor's snapshot sees it. A read returns the current
 //! rows of every loan that a transaction outside that snapshot has changed, so it can be repeated.
-//! A stored `as_of` of the cursor is also that of the control relation in that snapshot.
+//! The cursor's `stored_as_of` is the least stored one of the control relation in that snapshot, whatever it was before.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -17,7 +17,8 @@ use super::{
     columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_summand, parse_units},
     connection::{Connection, format_settings},
     control::{
-        Control, ControlQuery, ControlTime, Expiry, parse_milliseconds, parse_oldest_loan_id,
+        Control, ControlQuery, ControlTime, StoredAsOf, StoredTime, format_milliseconds,
+        parse_milliseconds,
     },
     copy::build_row,
     hosts::Host,
@@ -53,13 +54,10 @@ pub struct Cursor {
     pub control_query: ControlQuery,
     /// Every read has the whole control record.
     pub compares_totals: bool,
-    /// If each loan has a stored `as_of`, one that has the least. The book's rises only if this loan changes.
-    pub oldest_loan_id: Option<String>,
     pub strategy: ReadStrategy,
     pub unusable_amounts: UnusableAmounts,
     pub branch_means: BranchMeans,
-    /// Set if `as_of` is stored.
-    pub expiry: Option<Expiry>,
+    pub stored_as_of: Option<StoredAsOf>,
     pub max_age: Duration,
     pub newest_as_of: Arc<NewestAsOfFile>,
     pub expected_means: ExpectedMeans,
@@ -72,12 +70,8 @@ pub struct Changes {
     /// The rows that the `UNION` branches have of the changed loans, each with the index of its branch.
     branch_rows: Vec<(usize, SimpleQueryRow)>,
     control: Option<Control>,
-    /// Set if the read has the control record or its `as_of`.
-    time: Option<ControlTime>,
-    /// One that has the `as_of` of `time`, or else `changed_as_of`.
-    oldest_loan_id: Option<String>,
-    /// The least `as_of` of the changed loans.
-    changed_as_of: Option<Timestamp>,
+    /// That of the whole book.
+    stored_as_of: Option<StoredAsOf>,
     started_at: Instant,
 }
 
@@ -130,47 +124,70 @@ impl Cursor {
         host: &Host,
         connection: &mut Option<Connection>,
     ) -> Result<Changes> {
+        let newest_as_of = self.newest_as_of.get_newest();
         let control_text = self.compares_totals.then_some(&*self.control_query.text);
-        let changes = self.run_read(host, connection, control_text).await?;
-        match self.needs_as_of(&changes) {
-            true => (self.run_read(host, connection, Some(&self.control_query.as_of_text))).await,
-            false => Ok(changes),
+        let (mut changes, mut stored) = self.run_read(host, connection, control_text).await?;
+        if !self.compares_totals {
+            let changed_as_of = stored.as_ref().map(|(time, _)| time.as_of);
+            if self.needs_as_of(&changes, changed_as_of) {
+                let as_of_text = Some(&*self.control_query.as_of_text);
+                (changes, stored) = self.run_read(host, connection, as_of_text).await?;
+            } else if self.precedes_as_of(changed_as_of) {
+                changes.stored_as_of.clone_from(&self.stored_as_of);
+                return Ok(changes);
+            }
         }
+        if let Some((time, loan_id)) = stored {
+            let expiry = time.build_expiry(changes.started_at, self.max_age)?;
+            check_order(time.as_of, newest_as_of)?;
+            changes.stored_as_of = Some(StoredAsOf { expiry, loan_id });
+        }
+        Ok(changes)
     }
 
-    /// Returns whether `changes` lack the book's stored `as_of`, and can have raised it. Its query can need a scan.
-    fn needs_as_of(&self, changes: &Changes) -> bool {
-        let (Some(as_of), None) = (self.get_stored_as_of(), changes.time) else {
-            return false;
-        };
-        let is_oldest = |row: &SimpleQueryRow| {
-            (self.oldest_loan_id.as_deref()).is_none_or(|id| row.get(1) == Some(id))
-        };
-        changes.rows.iter().any(is_oldest)
-            && (changes.changed_as_of).is_none_or(|changed_as_of| changed_as_of > as_of)
+    /// Returns whether the cursor has a stored `as_of`, and no changed loan has that or an earlier one.
+    fn precedes_as_of(&self, changed_as_of: Option<Timestamp>) -> bool {
+        (self.get_stored_as_of())
+            .is_some_and(|as_of| changed_as_of.is_none_or(|changed| as_of < changed))
     }
 
-    /// `control_text` is a query of [`ControlQuery`].
+    /// Returns whether the book's stored `as_of` does not follow from the cursor's and that of the changed loans. Its
+    /// query can need a scan.
+    fn needs_as_of(&self, changes: &Changes, changed_as_of: Option<Timestamp>) -> bool {
+        if self.control_query.subtotal_cells.is_none() {
+            // Totals that have never had a stored `as_of` can be too slow for a read.
+            let has_had_as_of = self.newest_as_of.get_newest() != Timestamp::default();
+            return !changes.rows.is_empty() && (self.stored_as_of.is_some() || has_had_as_of);
+        }
+        let oldest_loan_id =
+            (self.stored_as_of.as_ref()).and_then(|stored| stored.loan_id.as_deref());
+        self.precedes_as_of(changed_as_of)
+            && (changes.rows.iter())
+                .any(|row| oldest_loan_id.is_none_or(|id| row.get(1) == Some(id)))
+    }
+
+    /// `control_text` is a query of [`ControlQuery`]. Also returns its stored `as_of`, or without it the changed loans' least.
     async fn run_read(
         &self,
         host: &Host,
         connection: &mut Option<Connection>,
         control_text: Option<&str>,
-    ) -> Result<Changes> {
+    ) -> Result<(Changes, Option<StoredTime>)> {
         // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
-             SELECT * FROM {}.read_changes({}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+             SELECT * FROM {}.read_changes({}, {}, {}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text, {}{}{}; {}; COMMIT",
             format_settings(READ_TIMEOUT),
             self.schema,
             escape_literal(&self.snapshot),
             self.strategy as u8,
             self.branch_means.is_enabled(),
-            ", NULL".repeat(self.cell_count),
+            format_milliseconds("now()"),
+            ", NULL".repeat(self.cell_count - 1),
             control_text.map_or(String::new(), |text| format!(" UNION ALL {text}")),
             self.fingerprint_query
         );
-        let (started_at, newest_as_of) = (Instant::now(), self.newest_as_of.get_newest());
+        let started_at = Instant::now();
         let mut all_rows =
             (host.run_hedged(connection, &statements).await).with_context(|| host.label.clone())?;
         ensure!(
@@ -196,7 +213,10 @@ impl Cursor {
                 Some("control") => control_rows.push(row),
                 Some("as_of") => as_of_row = Some(row),
                 Some("subtotal") => subtotal = Some(row),
-                Some("snapshot") => snapshot = row.get(1).map(String::from),
+                Some("snapshot") => {
+                    let read_at = row.get(CELL_OFFSET).and_then(parse_milliseconds);
+                    snapshot = row.get(1).map(String::from).zip(read_at)
+                }
                 _ if row.get(1) == Some(NULL_LOAN_ID_SUBJECT) => bail!("a row has a NULL loan_id"),
                 _ => match (row.get(1))
                     .and_then(|index| self.reload_causes.get(index.parse::<usize>().ok()?))
@@ -209,49 +229,34 @@ impl Cursor {
         let control = (self.compares_totals)
             .then(|| self.control_query.parse_rows(&control_rows))
             .transpose()?;
-        let time = match (&control, control_text) {
-            (Some(control), _) => Some(control.time),
+        let (snapshot, read_at) = snapshot.context("the server returned no snapshot")?;
+        let stored = match (&control, control_text) {
+            (Some(control), _) => (!control.time.is_current()).then_some((control.time, None)),
             (None, Some(_)) => {
-                let row = (as_of_row.as_ref()).context("control_relation has no rows")?;
-                Some(self.control_query.parse_time(row)?)
+                (as_of_row.map(|row| self.control_query.parse_as_of(&row))).transpose()?
             }
-            (None, None) => None,
+            (None, None) => subtotal.as_ref().and_then(|row| {
+                let as_of = parse_milliseconds(row.get(CELL_OFFSET)?)?;
+                Some((ControlTime { as_of, read_at }, row.get(1).map(String::from)))
+            }),
         };
         let changes = Changes {
-            snapshot: snapshot.context("the server returned no snapshot")?,
+            snapshot,
             rows,
             branch_rows,
             control,
-            time,
-            oldest_loan_id: match &as_of_row {
-                Some(row) => parse_oldest_loan_id(row),
-                None => subtotal
-                    .as_ref()
-                    .and_then(|row| row.get(1).map(String::from)),
-            },
-            changed_as_of: (subtotal.as_ref())
-                .and_then(|row| parse_milliseconds(row.get(CELL_OFFSET)?)),
+            stored_as_of: None,
             started_at,
         };
-        if let Some(time) = time {
-            time.build_expiry(started_at, self.max_age)?;
-        }
-        // The book's `as_of` is the least of its loans'.
-        for as_of in [time.map(|time| time.as_of), changes.changed_as_of]
-            .into_iter()
-            .flatten()
-        {
-            check_order(as_of, newest_as_of)?;
-        }
         ensure!(
             subtotal.is_none_or(|row| changes.matches_subtotal(&row)),
             SubtotalMismatch
         );
-        Ok(changes)
+        Ok((changes, stored))
     }
 
     pub fn get_stored_as_of(&self) -> Option<Timestamp> {
-        self.expiry.map(|expiry| expiry.as_of)
+        self.stored_as_of.as_ref().map(|stored| stored.expiry.as_of)
     }
 
     /// Records a stored `as_of` of the book, which must be done before the book is used.
@@ -285,23 +290,10 @@ impl Cursor {
         if let Some(control) = &changes.control {
             control.check_book(book, &self.unusable_amounts)?;
         }
-        if let Some(time) = changes.time {
-            let expiry = time.build_expiry(changes.started_at, self.max_age)?;
-            // A stored `as_of` can be ahead of the server's clock. While no row has one, the last one stays.
-            let is_current_time = time.as_of == time.read_at;
-            if !is_current_time && (self.expiry.is_some() || time.has_stored_as_of()) {
-                self.expiry = Some(expiry);
-            }
-            self.oldest_loan_id = changes.oldest_loan_id.clone().filter(|_| !is_current_time);
-        } else if let (Some(expiry), Some(as_of)) = (&mut self.expiry, changes.changed_as_of)
-            && as_of <= expiry.as_of
-        {
-            expiry.as_of = as_of;
-            self.oldest_loan_id.clone_from(&changes.oldest_loan_id);
-        }
+        self.stored_as_of.clone_from(&changes.stored_as_of);
         check_units(book, self.expected_means)?;
         self.branch_means.check_units(book)?;
-        self.expiry.iter().try_for_each(Expiry::check_age)?;
+        (self.stored_as_of.iter()).try_for_each(|stored| stored.expiry.check_age())?;
         self.snapshot.clone_from(&changes.snapshot);
         Ok(())
     }

@@ -1,4 +1,6 @@
 //! The control record. It is always read in the same snapshot as the rows that it is compared with.
+//!
+//! Invariant: in a followed book, every `as_of` other than the reading transaction's `now()` is a stored one.
 
 use std::time::{Duration, SystemTime};
 
@@ -20,15 +22,19 @@ use super::{
 };
 use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
 
+/// The `as_of` of a row in `source`, or NULL unless that is stored.
+pub const STORED_AS_OF: &str = "nullif(source.as_of, now())";
+
 #[derive(Clone)]
 pub struct ControlQuery {
     /// Returns `'control'`, the transaction's time and the record, in as many columns as `read_changes` has.
     pub text: String,
-    /// Returns `'as_of'`, the transaction's time, the record's `as_of`, and the `loan_id` of a row that has it, if the
-    /// relation has that column. It has as many columns as `text`.
+    /// Returns `'as_of'`, the transaction's time, the least stored `as_of`, and the `loan_id` of a row that has it, if the
+    /// relation has that column. It has as many columns as `text`, and no row without a stored `as_of`.
     pub as_of_text: String,
     pub relation_name: String,
-    /// Set if the relation has a `loan_id`: the record's cells, as aggregates over its rows in `source`.
+    /// Set if the relation has a `loan_id`: the record's cells, as aggregates over its rows in `source`, with their least
+    /// stored `as_of`.
     pub subtotal_cells: Option<String>,
 }
 
@@ -38,6 +44,17 @@ pub struct ControlTime {
     pub as_of: Timestamp,
     /// The start of the transaction, by the server's clock.
     pub read_at: Timestamp,
+}
+
+/// A stored `as_of` as one transaction has read it, and the `loan_id` of a row that has it.
+pub type StoredTime = (ControlTime, Option<String>);
+
+/// The least stored `as_of` of a followed book.
+#[derive(Clone)]
+pub struct StoredAsOf {
+    pub expiry: Expiry,
+    /// If the control relation has a row for each loan, one with that `as_of`. It rises only if this loan changes.
+    pub loan_id: Option<String>,
 }
 
 pub struct Control {
@@ -62,11 +79,6 @@ pub fn format_milliseconds(timestamp: &str) -> String {
 
 pub fn parse_milliseconds(text: &str) -> Option<Timestamp> {
     text.parse().ok().map(Timestamp)
-}
-
-/// Returns the `loan_id` in a row of [`ControlQuery::as_of_text`].
-pub fn parse_oldest_loan_id(row: &SimpleQueryRow) -> Option<String> {
-    row.get(3).map(String::from)
 }
 
 impl ControlQuery {
@@ -97,12 +109,15 @@ impl ControlQuery {
                 loan_columns.loan_id_type
             ),
         };
-        let mut cells = vec![format_milliseconds(as_of), format!("{row_count}::text")];
-        cells.extend(sums.iter().map(|sum| format!("{sum}::text")));
-        cells.resize(loan_columns.cells.len(), "NULL::text".into());
+        let format_cells = |as_of: &str| {
+            let mut cells = vec![format_milliseconds(as_of), format!("{row_count}::text")];
+            cells.extend(sums.iter().map(|sum| format!("{sum}::text")));
+            cells.resize(loan_columns.cells.len(), "NULL::text".into());
+            cells.join(", ")
+        };
         let (now, cells, name) = (
             format_milliseconds("now()"),
-            cells.join(", "),
+            format_cells(as_of),
             &relation.name,
         );
         let (id_cell, order) = match loan_id {
@@ -111,36 +126,49 @@ impl ControlQuery {
         };
         Ok(Self {
             as_of_text: format!(
-                "(SELECT 'as_of'::text, {now}, {}, loan_id::text{} FROM (SELECT as_of, {id_cell} AS loan_id FROM {name} {order} LIMIT 1) AS source)",
+                "(SELECT 'as_of'::text, {now}, {}, loan_id::text{} FROM (SELECT as_of, {id_cell} AS loan_id FROM {name} WHERE as_of IS DISTINCT FROM now() {order} LIMIT 1) AS source)",
                 format_milliseconds("source.as_of"),
                 ", NULL".repeat(loan_columns.cells.len() - 2)
             ),
             text: format!("(SELECT 'control'::text, {now}, {cells} FROM {name} AS source LIMIT 2)"),
             relation_name: name.clone(),
-            subtotal_cells: loan_id.map(|_| cells),
+            subtotal_cells: loan_id.map(|_| format_cells(&format!("min({STORED_AS_OF})"))),
         })
     }
 
-    /// Returns whether the `as_of` of `time` is stored, and if each loan has one, a loan with that `as_of`. Needs the
-    /// transaction that has read `time`.
-    pub async fn inspect_as_of(
+    /// Returns the least stored `as_of`, and a loan that has it. Needs the transaction that has read `time`.
+    pub async fn read_stored_as_of(
         &self,
         connection: &Connection,
         time: ControlTime,
-    ) -> Result<(bool, Option<String>)> {
-        if time.as_of == time.read_at {
-            return Ok((false, None));
+    ) -> Result<Option<StoredTime>> {
+        if self.subtotal_cells.is_none() && time.is_current() {
+            return Ok(None);
         }
-        // A source's clock can be ahead. Unlike `clock_timestamp()`, its time is the same in a later millisecond.
-        connection.query_row("SELECT pg_sleep(0.001)").await?;
-        let rows = (connection.run_statements(&self.as_of_text, SNAPSHOT_TIMEOUT)).await?;
-        let row = rows.first().context("control_relation has no rows")?;
-        let is_stored = time.has_stored_as_of() || self.parse_time(row)?.as_of == time.as_of;
-        Ok((is_stored, parse_oldest_loan_id(row)))
+        let select_as_of = async || {
+            let rows = (connection.run_statements(&self.as_of_text, SNAPSHOT_TIMEOUT)).await?;
+            rows.first().map(|row| self.parse_as_of(row)).transpose()
+        };
+        let stored = select_as_of().await?;
+        if let Some((time, _)) = stored.as_ref().filter(|(time, _)| !time.has_stored_as_of()) {
+            // A source's clock can be ahead, but its time is the same in a later millisecond.
+            connection.query_row("SELECT pg_sleep(0.001)").await?;
+            ensure!(
+                (select_as_of().await?).is_some_and(|(next, _)| next.as_of == time.as_of),
+                "the as_of of {} changes within a transaction, so it cannot be told from a stored time; use now() instead of clock_timestamp() or statement_timestamp()",
+                self.relation_name
+            );
+        }
+        Ok(stored)
+    }
+
+    /// Parses the time and the `loan_id` in a row of `as_of_text`.
+    pub fn parse_as_of(&self, row: &SimpleQueryRow) -> Result<StoredTime> {
+        Ok((self.parse_time(row)?, row.get(3).map(String::from)))
     }
 
     /// Parses a row of `text` or of `as_of_text`.
-    pub fn parse_time(&self, row: &SimpleQueryRow) -> Result<ControlTime> {
+    fn parse_time(&self, row: &SimpleQueryRow) -> Result<ControlTime> {
         Ok(ControlTime {
             read_at: (row.get(1).and_then(parse_milliseconds))
                 .context("the server's time is invalid")?,
@@ -176,6 +204,11 @@ impl ControlQuery {
 }
 
 impl ControlTime {
+    /// Returns whether `as_of` is the transaction's `now()`.
+    pub fn is_current(&self) -> bool {
+        self.as_of == self.read_at
+    }
+
     /// Returns whether `as_of` is not just the server's clock.
     pub fn has_stored_as_of(&self) -> bool {
         self.as_of < self.read_at

@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 
-use super::{connection::Connection, layout::Layout, plans::explain_query, timing::READ_TIMEOUT};
+use super::{
+    connection::Connection, control::STORED_AS_OF, layout::Layout, plans::explain_query,
+    timing::READ_TIMEOUT,
+};
 
 /// For `EXPLAIN`. The planner assumes 10 elements, as for the parameter of a generic plan.
 pub const UNKNOWN_LOAN_IDS: &str = "(SELECT NULL::text[])";
-/// The subject of the control totals: a loan with their least `as_of`.
-const OLDEST_LOAN_ID: &str = "(array_agg(source.loan_id::text ORDER BY source.as_of))[1]";
 /// Similar estimates favor [`ReadStrategy::EachLoan`], which is the simplest.
 const MIN_COST_RATIO: f64 = 2.0;
 
@@ -64,6 +65,11 @@ impl ReadStrategy {
     }
 }
 
+/// Returns the subject of the control totals: a loan with their least stored `as_of`.
+fn format_oldest_loan_id() -> String {
+    format!("(array_agg(source.loan_id::text ORDER BY {STORED_AS_OF}))[1]")
+}
+
 fn format_cells(layout: &Layout) -> String {
     let format_cell = |cell: &String| format!("{}::text", cell.trim_end_matches("::text"));
     Vec::from_iter(layout.columns.cells.iter().map(format_cell)).join(", ")
@@ -96,7 +102,8 @@ pub fn format_query_for_each_loan(
     );
     if let Some(cells) = &layout.control_query.subtotal_cells {
         query += &format!(
-            " UNION ALL SELECT 'subtotal', {OLDEST_LOAN_ID}, {cells} FROM (SELECT DISTINCT changed.id FROM {ids}) AS changed, LATERAL (SELECT * FROM {control} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source"
+            " UNION ALL SELECT 'subtotal', {}, {cells} FROM (SELECT DISTINCT changed.id FROM {ids}) AS changed, LATERAL (SELECT * FROM {control} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source",
+            format_oldest_loan_id()
         );
     }
     query
@@ -115,7 +122,8 @@ pub fn format_query_for_all_loans(layout: &Layout, loan_ids: &str) -> String {
     if let Some(cells) = &layout.control_query.subtotal_cells {
         let control = &layout.control_query.relation_name;
         query += &format!(
-            " UNION ALL SELECT 'subtotal', {OLDEST_LOAN_ID}, {cells} FROM {control} AS source WHERE {condition}"
+            " UNION ALL SELECT 'subtotal', {}, {cells} FROM {control} AS source WHERE {condition}",
+            format_oldest_loan_id()
         );
     }
     query

@@ -21,7 +21,7 @@ use super::{
         Connection, DISABLE_TRANSACTION_TIMEOUT, READ_COMMITTED, SERVER_STATE_QUERY, ServerState,
         format_settings,
     },
-    control::{Expiry, format_milliseconds, parse_milliseconds},
+    control::{Expiry, StoredAsOf, format_milliseconds, parse_milliseconds},
     copy::copy_book,
     error::{QueryError, is_transient},
     health::{HealthyHost, HostList},
@@ -197,15 +197,22 @@ async fn read_snapshot(
         }
         result => result?,
     };
-    let (has_stored_as_of, oldest_loan_id) = match installation {
+    let compares_totals = layout.has_independent_control
+        && layout.control_query.subtotal_cells.is_none()
+        && !config.compare_totals_at_snapshots_only;
+    let stored_as_of = match installation {
+        None => None,
+        Some(_) if compares_totals => (!control.time.is_current()).then_some((control.time, None)),
         Some(_) => {
             (layout
                 .control_query
-                .inspect_as_of(&connection, control.time))
+                .read_stored_as_of(&connection, control.time))
             .await?
         }
-        None => Default::default(),
     };
+    if let Some((time, _)) = stored_as_of {
+        control.time = time;
+    }
     // The lock does not cover a partition that was attached after it.
     let dependencies = layout.relation.list_dependencies(&connection).await?;
     ensure!(
@@ -254,10 +261,9 @@ async fn read_snapshot(
             expiry,
         ),
         Some((fingerprint_query, fingerprint, reload_causes, strategy)) => {
-            check_order(control.time.as_of, newest_as_of)?;
-            let compares_totals = layout.has_independent_control
-                && layout.control_query.subtotal_cells.is_none()
-                && !config.compare_totals_at_snapshots_only;
+            if stored_as_of.is_some() {
+                check_order(expiry.as_of, newest_as_of)?;
+            }
             let mut cursor = Cursor {
                 snapshot,
                 schema: config.change_log_schema.clone(),
@@ -267,11 +273,10 @@ async fn read_snapshot(
                 reload_causes,
                 control_query: layout.control_query,
                 compares_totals,
-                oldest_loan_id,
                 strategy,
                 unusable_amounts,
                 branch_means,
-                expiry: has_stored_as_of.then_some(expiry),
+                stored_as_of: stored_as_of.map(|(_, loan_id)| StoredAsOf { expiry, loan_id }),
                 max_age: context.max_age,
                 newest_as_of: context.newest_as_of.clone(),
                 expected_means: context.expected_means,

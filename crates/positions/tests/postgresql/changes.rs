@@ -296,6 +296,30 @@ fn loan_that_a_damaged_index_lacks_counts_at_once() {
     }
 }
 
+#[test]
+fn damaged_index_is_found_however_the_server_spells_its_expression() {
+    let server = Server::start();
+    for loan_id in [
+        r"'M\' || id",
+        r"id || 'E\''::a (' || borrower",
+        r#"'"' || "it's" || '"'"#,
+        r#"'L' || "it's"::code"#,
+        r#"'L' || "it's" COLLATE "default""#,
+    ] {
+        server.reset_book();
+        server.run_sql(&format!(
+            r#"CREATE DOMAIN code AS text; ALTER TABLE loans ADD "it's" text GENERATED ALWAYS AS (id::text) STORED;
+             CREATE INDEX by_code ON loans (({loan_id})); {}"#,
+            define_views(&format!("(SELECT {loan_id} AS id, borrower, balance, payment FROM loans) l"))
+        ));
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(APPLICANT, 0);
+        write_past_index(&server, "by_code", NEW_LOAN);
+        let balance = wait_until(|| source.read_balance(APPLICANT));
+        assert_eq!(balance, NEW_DEBT, "{loan_id}");
+    }
+}
+
 /// Returns a server whose loans have their balances in the table `entries`, which has `index`.
 fn start_joined_server(index: &str) -> Server {
     let server = start_logging_server();

@@ -1,5 +1,7 @@
 //! Views and tables that lose, merge or repeat loans give no answer, and their corrections the right one.
 
+use rand::prelude::*;
+
 use crate::support::*;
 
 const MISMATCH: &str = "differs from control_relation";
@@ -495,7 +497,6 @@ fn current_time_of_a_book_without_a_stored_as_of_refuses_no_later_export() {
 }
 
 #[test]
-#[should_panic(expected = "give a correction a later as_of")]
 fn export_that_follows_a_snapshot_without_a_stored_as_of_is_not_replaced_by_an_earlier_one() {
     let server = Server::start();
     let load_export = follow_mixed_control(&server, "NULL");
@@ -524,5 +525,97 @@ fn export_that_is_dated_ahead_of_the_server_is_not_replaced_by_an_earlier_one() 
         source.assert_balance(DEBTOR, DEBT);
         load_export("1 hour");
         source.assert_refused("give a correction a later as_of");
+    }
+}
+
+#[test]
+fn export_that_is_dated_ahead_beside_current_loans_is_not_replaced_by_an_earlier_one() {
+    let server = Server::start();
+    for first_age in ["-50 s", "2 hours"] {
+        server.reset_book();
+        server.run_sql(&format!(
+            "ALTER TABLE loans ADD exported_at timestamptz; {}",
+            derive_control("loans").replace("now()", "coalesce(exported_at, now())")
+        ));
+        let load_export = |age: &str| {
+            server.run_sql(&format!(
+                "UPDATE loans SET exported_at = now() - interval '{age}' WHERE id < 3"
+            ))
+        };
+        load_export(first_age);
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        if first_age != "-50 s" {
+            load_export("-50 s");
+            source.assert_balance(DEBTOR, DEBT);
+        }
+        load_export("1 hour");
+        source.assert_refused("give a correction a later as_of");
+    }
+}
+
+#[test]
+fn totals_at_snapshots_only_keep_their_order_through_a_snapshot_without_a_stored_as_of() {
+    let server = Server::start();
+    let totals = format_totals("loans").replace("now()", "coalesce(min(exported_at), now())");
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD exported_at timestamptz DEFAULT now() - interval '2 hours';
+         DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS {totals}"
+    ));
+    let settings = "compare_totals_at_snapshots_only = true";
+    let source = server.install_and_follow(settings);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE loans SET exported_at = NULL");
+    let source = source.restart(&server.get_connection(), settings);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE loans SET exported_at = now() - interval '10 minutes'");
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE loans SET exported_at = now() - interval '1 hour'");
+    source.assert_refused("give a correction a later as_of");
+}
+
+#[test]
+fn stored_as_of_of_a_mixed_control_relation_is_the_same_after_random_changes_as_in_a_query() {
+    let server = Server::start();
+    let start = server.run_sql("SELECT now()");
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD exported_at timestamptz; {}",
+        derive_control("loans").replace("now()", "coalesce(exported_at, now())")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..80 {
+        let id = rng.random_range(2..=5);
+        let seconds = ["NULL", "NULL", "-20", "-10", "20", "30"]
+            .choose(&mut rng)
+            .unwrap();
+        let mut statements = format!("DELETE FROM loans WHERE id = {id};");
+        if rng.random_bool(0.8) {
+            statements += &format!(
+                "INSERT INTO loans VALUES ({id}, '{DEBTOR}', 1, 1, '{start}'::timestamptz + {seconds} * interval '1 s');"
+            );
+        }
+        if rng.random_bool(0.1) {
+            statements += "ALTER TABLE loans DISABLE TRIGGER ALL; CALL bulwark.install_triggers()";
+        }
+        server.run_sql(&statements);
+        let as_of = wait_until(|| source.look_up(DEBTOR)).as_of;
+        let query = "SELECT floor(extract(epoch FROM min(exported_at)) * 1000) FROM loans";
+        assert_eq!(
+            as_of.map(|as_of| as_of.0.to_string()).unwrap_or_default(),
+            server.run_sql(query),
+            "{statements}"
+        );
+    }
+}
+
+#[test]
+fn as_of_that_changes_within_a_transaction_is_refused() {
+    let server = Server::start();
+    for clock in ["clock_timestamp()", "statement_timestamp()"] {
+        server.run_sql(&derive_control("loans").replace("now()", clock));
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_refused("use now() instead");
+        server.open_source(SNAPSHOTS).assert_balance(DEBTOR, DEBT);
     }
 }

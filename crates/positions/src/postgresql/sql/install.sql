@@ -86,8 +86,9 @@ LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp S
 DECLARE
     checked record;
     is_damaged bool;
-    -- The server writes an expression with casts and parentheses of its own.
-    notation constant text := '::[a-z ]+|[() ]';
+    -- Expressions are compared by their columns, functions and operators. The server has its own spelling of literals,
+    -- casts and parentheses, and an index with other ones is as selective. The group keeps a quoted name.
+    notation constant text := $pattern$("[^"]*")|E?'([^']|'')*'|(::|COLLATE )("[^"]*"|[[:alnum:]_. ])+|[() ]$pattern$;
 BEGIN
     FOR checked IN
         SELECT indexrelid::regclass::text AS name, row_ids, format(
@@ -108,7 +109,7 @@ BEGIN
         LATERAL (
             SELECT count(expression) AS column_count, string_agg(format('%s AS value_%s', expression, number), ', ') AS definitions,
                 string_agg('value_' || number, ', ') AS names,
-                array_agg(regexp_replace(pg_get_indexdef(indexrelid, number + 1, false), notation, '', 'g')) AS indexed_terms,
+                array_agg(regexp_replace(pg_get_indexdef(indexrelid, number + 1, false), notation, E'\\1', 'g')) AS indexed_terms,
                 string_agg(format('%s OPERATOR(%s.%s) "bulwark row".value_%s', expression, oprnamespace::regnamespace, oprname, number), ' AND ') AS conditions
             FROM generate_series(0, indnkeyatts - 1) AS number
             JOIN pg_opclass ON pg_opclass.oid = indclass[number] JOIN pg_am ON pg_am.oid = opcmethod
@@ -121,7 +122,7 @@ BEGIN
         WHERE column_count = indnkeyatts AND EXISTS (
             SELECT FROM (VALUES (-1, '{}'::text[]){key_terms}) AS keys (table_index, terms)
             WHERE keys.table_index = written.table_index
-                AND ARRAY(SELECT regexp_replace(term, notation, '', 'g') FROM unnest(terms) AS term) <@ indexed_terms)
+                AND ARRAY(SELECT regexp_replace(term, notation, E'\\1', 'g') FROM unnest(terms) AS term) <@ indexed_terms)
     LOOP
         BEGIN
             EXECUTE checked.query INTO is_damaged USING checked.row_ids;
