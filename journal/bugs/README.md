@@ -433,6 +433,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A replaced process's unused rotation request readmitted it](pending-request-of-replaced-process.md)
 - [Agents were ready while all their checks failed](ready-agent-without-peer-revision.md)
 - [Healthy banks were missing for a second after a rebalance](rebalance-makes-healthy-banks-missing.md)
+- [A shard's removal dropped a pending redelivery (KO4)](removal-drops-redelivery.md)
+- [A shard's removal left needless lookups, and drops its counters (KO8, partly open)](removal-leaves-lookups-and-drops-counters.md)
 - [A shard's removal brought back jobs that its recovery had lost](removal-revives-lost-jobs.md)
 - [CLIENT2: removing a bank stopped the reclamation of disk space](removed-bank-stops-retention.md)
 - [DEPLOY4: a repeated `adopt` routed keys to a removed shard](repeated-adoption-undoes-retirement.md)
@@ -442,6 +444,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A returning bank lost the record of its lost secret and of its agents](returning-bank-loses-history.md)
 - [A new bank inherited a removed bank's account](reused-bank-number.md)
 - [A bank's removal during an upgrade stopped processes of the earlier release](revision-stops-earlier-release.md)
+- [A rolled-back authority readmitted a replaced process](rolled-back-authority-readmits-replaced-process.md)
 - [DEPLOY1: a repeated upgrade omitted a bank that had joined between](second-adoption-omits-lender.md)
 - [An idle shard refused a small burst with short timeouts](short-timeouts-refused-on-idle-shard.md)
 - [One outdated agent failed every bank's checks](stale-agent-refuses-new-group-and-shard.md)
@@ -449,8 +452,6 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [`--status` accepted a shard or a bank without a policy in force](status-ignores-policies-of-joining-processes.md)
 - [Removing a stopped bank refused other banks' checks](stopped-bank-removal-refuses-checks.md)
 - [During a rollout, a submitter could choose whether a bank counted](submitter-omits-joining-bank.md)
-- [A shard's removal dropped a pending redelivery (KO4)](removal-drops-redelivery.md)
-- [A shard's removal left needless lookups, and drops its counters (KO8, partly open)](removal-leaves-lookups-and-drops-counters.md)
 - [A slot move of a rolled-back authority cannot be abandoned (KL9, partly open)](taken-slot-move-cannot-be-abandoned.md)
 - [A replica without ledger time stopped its shard](unconfirmed-gap-stops-shard.md)
 - [The upgrade's preparations broke the running agent of b509b2b](upgrade-steps-break-running-agent.md)

@@ -45,6 +45,37 @@ fn rolled_back_authority_is_refused_until_it_resyncs() {
 }
 
 #[test]
+fn rollback_of_a_change_of_the_topology_alone_is_refused_until_the_authority_resyncs() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [current_agent, late_agent]) = create_cluster(directory.path());
+    let restored = back_up_authority(directory.path());
+    let move_worker = |authority: &Authority, worker: &str, address: &str| {
+        let addresses = [(worker.parse().unwrap(), address.to_owned())].into();
+        authority.move_processes(&addresses).unwrap();
+    };
+    move_worker(&authority, "worker:0:0", "127.0.0.1:1");
+    authority.bundle.install_into(&current_agent).unwrap();
+
+    for address in ["127.0.0.1:2", "127.0.0.1:3"] {
+        move_worker(&restored, "worker:0:1", address);
+        let error = restored.bundle.install_into(&current_agent).unwrap_err();
+        assert!(error.to_string().contains("authority resync"), "{error}");
+    }
+    restored.bundle.install_into(&late_agent).unwrap();
+
+    restored.resync_bundle(&authority.bundle).unwrap();
+    for agent in [current_agent, late_agent] {
+        restored.bundle.install_into(&agent).unwrap();
+    }
+    let read_groups = |authority: &Authority| authority.bundle.read_topology().unwrap().groups;
+    assert_eq!(read_groups(&restored), read_groups(&authority));
+    assert_eq!(
+        restored.bundle.read_record().unwrap().topology_digest,
+        Some(restored.bundle.compute_fingerprint().unwrap())
+    );
+}
+
+#[test]
 fn records_stay_fetchable_throughout_a_ca_rotation() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, _) = create_cluster(directory.path());

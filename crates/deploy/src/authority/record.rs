@@ -1,12 +1,12 @@
 //! How the authority publishes a revision.
 //!
 //! Invariant: each revision of the topology has one signed record with the same number, which succeeds the
-//! previous one. All files of a revision change in one transaction.
+//! previous one and has the topology's digest. All files of a revision change in one transaction.
 
 use std::collections::BTreeMap;
 
 use bulwark_types::{
-    ids::{ClusterId, NodeId, ShardId},
+    ids::{ClusterId, NodeId, ShardId, compute_sha256},
     policy::PolicyFile,
     record::{ActivePolicy, ClusterRecord, Consent, KeySetFile, LoggedFacts, SignedRecord},
     topology::Topology,
@@ -18,7 +18,12 @@ use super::{
     retired_keys::RetiredKeys,
     transaction::Transaction,
 };
-use crate::{DeployError, PublicBundle, files::Access, pem_file::Certificate};
+use crate::{
+    DeployError, PublicBundle,
+    error::WithPath,
+    files::{Access, encode_json},
+    pem_file::Certificate,
+};
 
 /// The new certificates of a revision.
 pub(super) type Certificates = BTreeMap<NodeId, String>;
@@ -183,6 +188,8 @@ impl Authority {
         let next_key = next_key.transpose()?.flatten();
         let keys = [&ca_key].into_iter().chain(&next_key);
         (record.authority_keys).extend(keys.map(|key| derive_record_key(key).get_public_key()));
+        let topology_text = encode_json(topology).with_path(&self.bundle.path)?;
+        record.topology_digest = Some(compute_sha256(topology_text.as_bytes()));
         let record = derive_record_key(&ca_key).sign_record(record)?;
         previous_record.map_or(Ok(()), |previous| record.check_successor(previous))?;
 
