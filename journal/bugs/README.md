@@ -133,6 +133,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [KL2 and KL3: jobs that no surviving disk has](copy-lacks-later-jobs.md)
 - [LEDGER3: an ended epoch went on acknowledging jobs](ended-epoch-acknowledges-jobs.md)
 - [An export or a statement that spanned a restore was truncated, and looked complete](export-spans-restore.md)
+- [KS16: a false report of a lost entry removes fees](false-loss-report-gets-refunds.md)
 - [LOSS19: root's force marker put the replicas into a crash loop](force-marker-unreadable.md)
 - [LOSS18: a replica that waited for a lost log could not be forced](force-recovery-ignored-after-floor.md)
 - [LOSS17: forcing three of five running replicas left the shard down](force-three-of-five-hangs.md)
@@ -145,7 +146,6 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [An heir whose ledger time was ahead deleted a removed shard's jobs early](heir-ahead-deletes-imported-jobs.md)
 - [LEDGER10: a recovery from intact logs lost every live job](intact-recovery-loses-live-jobs.md)
 - [LEAK6: triples could be leased before a recovery was logged](lease-before-recovery-is-logged.md)
-- [KS16: a false report of a lost entry removes fees](false-loss-report-gets-refunds.md)
 - [LEDGER16: a reported loss was never withdrawn](loss-report-never-withdrawn.md)
 - [A replica without its identity file exited at every start](missing-identity-file-stops-replica.md)
 - [A recovery during the upgrade expired a delivered success](mixed-recovery-expires-success.md)
@@ -183,6 +183,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [LEDGER12: a backup from a rollback's lost timeline counted as usable](rolled-back-backup-not-abandoned.md)
 - [The backup that a rotation asks for could not restore the agent](root-secret-backup-unusable.md)
 - [A replica never recovered at round trips above 100 ms (RESULT31)](round-trip-above-skew-bound-blocks-recovery.md)
+- [A second recovery from one copy needed no witnesses](second-recovery-drops-witnesses.md)
 - [A second forced recovery hid the loss of the first](second-recovery-hides-loss.md)
 - [DEPLOY15: restored founders refused a second recovery from the same copy](second-recovery-refuses-same-copy.md)
 - [Restoring a newer backup after an older one gives a key two jobs](second-restore-duplicates-keys.md)

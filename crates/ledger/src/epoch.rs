@@ -297,28 +297,35 @@ impl ShardEpochs<'_> {
             .map_or(Ok(()), |origin| Err(EpochError::MissingImport(origin)))
     }
 
-    /// Fails if the log on `disk` has entries after `copy`. Returns whether it is undamaged, which a rolled-back log is too.
-    async fn compare_own_log(self, disk: &dyn Disk, copy: &ShardCopy) -> Result<bool, EpochError> {
+    /// Fails if the log on `disk` has entries after `copy`. Withdraws each statement of `details` that the log does not support.
+    /// A rolled-back log is undamaged too.
+    async fn compare_own_log(
+        self,
+        disk: &dyn Disk,
+        copy: &ShardCopy,
+        details: &mut ConsentDetails,
+    ) -> Result<(), EpochError> {
         let log = ignore_damage(read_log(disk).await)?.filter(|log| log.is_intact);
         let (epoch, Some(last)) = (self.get_epoch(), log.and_then(|log| log.last_position)) else {
-            return Ok(false);
+            details.has_intact_log = false;
+            return Ok(());
         };
         let first_term = (self.find_epoch_start(epoch))
             .map(|start| start.compute_first_term(REPLICA_COUNT as u8));
         // A log that has only been restored is as long and as complete as the copy of its epoch.
-        let (own_end, is_intact) = match self.record.find_recovery(self.shard, epoch) {
+        let own_end = match self.record.find_recovery(self.shard, epoch) {
             Some(recovery) if first_term == Some(last.term) => {
                 let source = recovery.get_copy();
-                (
-                    source.position,
-                    recovery.keeps_live_jobs() && source.digest == copy.digest,
-                )
+                details.has_intact_log &=
+                    recovery.keeps_live_jobs() && source.digest == copy.digest;
+                details.is_not_rolled_back &= !recovery.needs_witnesses();
+                source.position
             }
-            _ => (build_position(epoch, last), true),
+            _ => build_position(epoch, last),
         };
         match own_end > copy.position {
             true => Err(EpochError::LongerLog(own_end, copy.position)),
-            false => Ok(is_intact),
+            false => Ok(()),
         }
     }
 
@@ -342,7 +349,8 @@ impl ShardEpochs<'_> {
             return Err(RecoveryError::UnknownEpoch(own_epoch).into());
         }
         self.record.check_copy(self.shard, copy)?;
-        details.has_intact_log &= self.compare_own_log(disk, copy).await? && stored.is_some();
+        details.has_intact_log &= stored.is_some();
+        self.compare_own_log(disk, copy, &mut details).await?;
         // A replica has two keys during a rotation.
         let consent = (tls_keys.iter())
             .filter_map(|key| {

@@ -494,8 +494,9 @@ async fn disks_of_a_former_epoch_rejoin_after_a_founder_was_replaced() {
     );
 }
 
-/// Backs up the longest log of the stopped replicas 0 to 2, recovers from it, and starts those three.
-async fn recover_from_longest_log(cluster: &LocalCluster, consent_options: &str) {
+/// Backs up the longest log of the stopped replicas 0 to 2, recovers from it once for each of `consent_options`,
+/// and then starts those three.
+async fn recover_from_longest_log(cluster: &LocalCluster, consent_options: &[&str]) {
     let (directory, mut positions) = (cluster.get_directory(), BTreeMap::new());
     for index in 0..3 {
         let command = format!("ledger inspect --config ledger-0-{index}/node.toml");
@@ -504,15 +505,17 @@ async fn recover_from_longest_log(cluster: &LocalCluster, consent_options: &str)
         positions.insert(Vec::from_iter(words.flat_map(str::parse::<u64>)), index);
     }
     back_up_replica(cluster, 0, positions.pop_last().unwrap().1, "backup").await;
-    let files = collect_consents(directory, 0, "backup", [0, 1, 2], consent_options).await;
-    declare_consents(directory, 0, &files, [0, 1, 2]).await;
-    restore_founders(directory, 0, "backup", [0, 1, 2]).await;
+    for options in consent_options {
+        let files = collect_consents(directory, 0, "backup", [0, 1, 2], options).await;
+        declare_consents(directory, 0, &files, [0, 1, 2]).await;
+        restore_founders(directory, 0, "backup", [0, 1, 2]).await;
+    }
     for &replica in &list_replicas()[..3] {
         cluster.spawn_process(replica).unwrap();
     }
 }
 
-async fn check_verdicts_after_recovery(consent_options: &str, restarts_agent: bool) {
+async fn check_verdicts_after_recovery(consent_options: &[&str], restarts_agent: bool) {
     let workspace = Workspace::acquire().await;
     let (cluster, webhook) = start_with_webhook(&workspace).await;
     let desk = connect_desk(&cluster);
@@ -537,12 +540,17 @@ async fn check_verdicts_after_recovery(consent_options: &str, restarts_agent: bo
 
 #[tokio::test]
 async fn a_recovery_from_intact_logs_gives_each_live_job_its_verdict() {
-    check_verdicts_after_recovery("", false).await;
+    check_verdicts_after_recovery(&[""], false).await;
 }
 
 #[tokio::test]
 async fn founders_that_exclude_a_rollback_keep_the_live_jobs_of_a_restarted_agent() {
-    check_verdicts_after_recovery(" --not-rolled-back", true).await;
+    check_verdicts_after_recovery(&[" --not-rolled-back"], true).await;
+}
+
+#[tokio::test]
+async fn two_recoveries_that_exclude_a_rollback_keep_the_live_jobs_of_a_restarted_agent() {
+    check_verdicts_after_recovery(&[" --not-rolled-back"; 2], true).await;
 }
 
 /// The founders' disks return to a time at which a decided job was live, and they wrongly state otherwise.
@@ -567,7 +575,7 @@ async fn a_rolled_back_founder_gives_no_kept_job_a_second_result() {
     for &replica in &replicas[..3] {
         fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
     }
-    recover_from_longest_log(&cluster, " --not-rolled-back").await;
+    recover_from_longest_log(&cluster, &[" --not-rolled-back"]).await;
     let job = desk.run_check("new", &build_request("new")).await;
     let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
     wait_until("the new job has its callback", has_callback).await;
@@ -660,6 +668,8 @@ async fn a_backup_with_entries_that_a_rollback_has_lost_is_abandoned() {
 enum RollbackStep {
     RestartWorkers,
     RecoverShard,
+    /// Before any founder starts, all consent to the same copy again, and state that their restored disks are not rolled back.
+    RepeatRecovery,
     WaitForWorkerReport,
     /// The leader is paused from the time of the copies on, and so neither has the lost entries nor restarts.
     KeepLeaderPaused,
@@ -726,7 +736,11 @@ async fn read_at_sibling_after_rollback(steps: &[RollbackStep]) -> (u16, Value) 
     resume_processes(&cluster);
     let mut stopped_replicas = &rolled_back[..];
     if steps.contains(&RollbackStep::RecoverShard) {
-        recover_from_longest_log(&cluster, "").await;
+        let consent_options: &[&str] = match steps.contains(&RollbackStep::RepeatRecovery) {
+            true => &["", " --not-rolled-back"],
+            false => &[""],
+        };
+        recover_from_longest_log(&cluster, consent_options).await;
         stopped_replicas = &replicas[3..];
     }
     for &replica in stopped_replicas {
@@ -776,6 +790,14 @@ async fn a_leader_reports_a_workers_lost_entry_before_any_agent_asks() {
 async fn a_default_recovery_from_rolled_back_disks_gives_no_second_result() {
     let steps = [RollbackStep::RestartWorkers, RollbackStep::RecoverShard];
     let (status, document) = read_at_sibling_after_rollback(&steps).await;
+    assert_eq!(status, 410, "{document}");
+}
+
+#[tokio::test]
+async fn a_second_recovery_from_a_rolled_back_copy_gives_no_second_result() {
+    use RollbackStep::{RecoverShard, RepeatRecovery, RestartWorkers};
+    let (status, document) =
+        read_at_sibling_after_rollback(&[RestartWorkers, RecoverShard, RepeatRecovery]).await;
     assert_eq!(status, 410, "{document}");
 }
 
