@@ -48,6 +48,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [TEST1: no test of real processes requires the default timeout](p8-untested-at-default-timeout.md)
 - [TEST4: other seeds break two replication tests](replication-tests-fail-with-other-seeds.md)
 - [A test could pass where a release aborts](tests-hide-panics.md)
+- [A shard test hung while it stopped a replica](tests-stop-replica-deadlock.md)
 - [A test of a rollback assumed that a worker had seen a lost entry](tests-worker-saw-no-lost-entry.md)
 - [TEST6: CI never ran the rolling upgrade](upgrade-not-in-ci.md)
 - [TEST3: two tests no longer checked a verdict or killed the leader](worker-and-holder-tests-weakened.md)

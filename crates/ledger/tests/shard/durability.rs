@@ -1,10 +1,11 @@
 //! P1 without stored inputs: a saved job is collected again after each loss, and gets its result.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use bulwark_consensus::{Role, Status};
 use futures::future::join_all;
 
-use crate::support::{REPLICA_INDEXES, client::Client, wait_until};
+use crate::support::{REPLICA_INDEXES, Shard, client::Client, wait_until};
 
 /// Waits until the only job has a lease from a new collection, and completes it.
 async fn complete_next_attempt(client: &Client) {
@@ -64,4 +65,20 @@ async fn replicas_store_the_encrypted_request_and_not_the_borrower() {
     };
     assert!(count_holders(&job.request.0[..64]) >= 3);
     assert_eq!(count_holders(&job.borrower.borrower.0), 0);
+}
+
+/// [`Shard::send_request`] holds the replicas while it waits, and can share its task with the test.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_stops_while_a_future_of_the_same_task_holds_it() {
+    let shard = Shard::create().await;
+    let ledger = shard.get_replica(0);
+    let release_replica = async move {
+        let mut status = ledger.watch_status();
+        let is_stopped = |status: &Status| status.role == Role::Stopped;
+        status.wait_for(is_stopped).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(ledger);
+    };
+    let (result, ()) = tokio::join!(shard.stop_replica(0), release_replica);
+    assert_eq!(result, Ok(()));
 }

@@ -258,8 +258,11 @@ impl Shard {
         let task = self.maintenance_tasks.write().remove(&index);
         let result = task.expect("a running replica").await.expect("no panic");
         // Cancelled writes hold the locks of the log and the store until they end.
+        // So does a request that another future of this task has sent, so the wait must not block this thread.
         let directory = self.get_directory(index);
-        drop(Environment::open(&directory));
+        let path = directory.clone();
+        let wait_for_lock = tokio::task::spawn_blocking(move || drop(FileDisk::open(&path)));
+        wait_for_lock.await.expect("no panic");
         wait_until(async || DiskStore::open(&directory).ok()).await;
         result
     }
