@@ -24,11 +24,18 @@ So two keys under one set of schemes switch the merge off, and only the peak app
 **Tests.** `fence_covers_the_borrower_after_a_change_of_its_key`, `concurrent_jobs_at_siblings_with_different_keys_share_one_budget`, `job_at_siblings_with_different_keys_costs_one_unit`,
 and `job_that_reaches_agents_with_different_templates_costs_one_unit`, which was an expected failure. Each fails without the fix. `change_of_a_key_restores_no_share` passed before too.
 
-**Cost.** About 25 bytes of index for each budget. A fence also covers the IDs with the same reduced key, and each further key that is tested adds up to 0.4% of false matches.
+**Cost.** About 25 bytes of index for each budget. Each further key that is tested adds up to 0.4% of false matches.
 
 **Still open.** Beside such a similar ID, concurrent jobs at siblings on two revisions exceed the budget: `concurrent_jobs_beside_a_similar_id_share_one_budget` is expected to fail.
 The same holds, by reading, for charges of 28eb9ef9 and those that a sibling got by a scan of the index, which have no listed key.
 
-**A regression that stays.** An independent model tester fenced `b-12`, and the fenced agent refused the first check of `b-102` while its sibling was down. Release 28eb9ef9 granted it.
-A fence could name both keys and its schemes, and use the reduced key only under other schemes. That halves the budgets at which the filter saturates and the whole bank is missing, unless the stored filter grows, so it was not built.
-The fix is kept, since checks beyond the budget are worse. `fence_covers_no_other_borrower_with_the_same_reduced_key` is expected to fail.
+## That fix refused similar IDs
+
+**Symptom.** An independent model tester fenced `b-12`, and the fenced agent refused the first check of `b-102` while its sibling was down. Release 28eb9ef9 granted it.
+
+**Fix.** A fence has both keys of a budget, and the hashes of the schemes under which its keys were derived. The reduced key counts only if one of those differs from the fenced agent's.
+Each hash is stored beside its complement, so the union of two filters is still a bitwise OR, and no false match can hide other schemes. A filter of 28eb9ef9 is read as it is, and is repeated to the new length in a union.
+
+**Tests.** `fence_covers_no_other_borrower_with_the_same_reduced_key` was an expected failure. `borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence`, `filter_shows_each_format_that_differs_from_the_callers` and `filter_of_release_28eb9ef9_keeps_its_keys_in_a_union` cover the other direction.
+
+**Cost.** A fence has 2,056 bytes instead of 1,024, and so holds as many budgets as before. A fence from other schemes still covers similar IDs, since a revision can have made one the other.

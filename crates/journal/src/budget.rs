@@ -58,6 +58,11 @@ pub struct BudgetKeys {
     pub grid_multiplier: Option<NonZeroU16>,
 }
 
+/// A reduced key can equal the `key` of another borrower.
+fn tag_reduced_key(key: &BucketKey) -> Vec<u8> {
+    [&key[..], b"reduced"].concat()
+}
+
 impl BudgetKeys {
     /// Returns the keys of the second budget. It has the first one's capacity and cheaper queries, so shares,
     /// floors, fences and losses apply to both alike. The keys are pseudorandom, so a flipped bit gives an unused one.
@@ -74,12 +79,29 @@ impl BudgetKeys {
         self
     }
 
-    /// Returns whether a fence of `fenced_keys` covers the budget. It has the `reduced_key`, which outlasts a change
-    /// of the templates, or the `key` if 28eb9ef9 has written it.
+    /// Adds the budget to `fenced_keys`: its `key` for a sibling with the same schemes, and its `reduced_key` for any other.
+    pub(crate) fn add_to_fence(&self, fenced_keys: &mut KeyFilter) {
+        let format_hash = self.format_hash.unwrap_or_default();
+        fenced_keys.insert(&self.key, format_hash);
+        fenced_keys.insert(&tag_reduced_key(&self.reduced_key), format_hash);
+    }
+
+    /// Returns whether `fenced_keys` has all that [`Self::add_to_fence`] adds, and so fences a sibling under any schemes.
+    pub(crate) fn is_in_fence(&self, fenced_keys: &KeyFilter) -> bool {
+        fenced_keys.contains(&self.key)
+            && fenced_keys.contains(&tag_reduced_key(&self.reduced_key))
+            && fenced_keys.has_format(self.format_hash.unwrap_or_default())
+    }
+
+    /// Returns whether a fence of `fenced_keys` covers the budget. Similar IDs share a reduced key, so that counts
+    /// only if the fence has a key from other schemes.
     pub(crate) fn is_fenced_by(&self, fenced_keys: &KeyFilter) -> bool {
-        ([&self.reduced_key, &self.key].into_iter())
-            .chain(&self.former_reduced_keys)
-            .any(|key| fenced_keys.contains(key))
+        let mut reduced_keys = [&self.reduced_key]
+            .into_iter()
+            .chain(&self.former_reduced_keys);
+        fenced_keys.contains(&self.key)
+            || fenced_keys.has_other_format(self.format_hash.unwrap_or_default())
+                && reduced_keys.any(|key| fenced_keys.contains(&tag_reduced_key(key)))
     }
 
     fn get_cost(&self) -> Cost {

@@ -4,7 +4,7 @@
 //! Agent X *releases* a charge once one of these holds for each sibling Y:
 //!
 //! 1. *Confirmed*: an exchange that began after the charge gave Y all of X's journal, and X all of Y's.
-//! 2. *Fenced*: **every** shard has applied X's `Fenced`, with the budget's reduced key, while Y was `Attached` to X there.
+//! 2. *Fenced*: **every** shard has applied X's `Fenced`, with the budget's keys, while Y was `Attached` to X there.
 //! 3. *Detached*: **some** shard has applied X's `Detached` while Y had not fenced X there for that key, and
 //!    X's fixed share holds its own charges and its siblings' excess over their shares.
 //!
@@ -348,7 +348,7 @@ impl Siblings {
     fn get_granted_mode(&self, index: u8, keys: &BudgetKeys) -> Option<SiblingMode> {
         let get_mode = |shard: &ShardState| match shard.granted_modes[usize::from(index)] {
             Attached => Some(Attached),
-            Fenced if shard.granted_keys.contains(&keys.reduced_key) => Some(Fenced),
+            Fenced if keys.is_in_fence(&shard.granted_keys) => Some(Fenced),
             _ => get_fenced_keys(&shard.register, index, self.agent_index)
                 .is_none_or(|filter| !keys.is_fenced_by(filter))
                 .then_some(Detached),
@@ -455,7 +455,7 @@ impl Siblings {
                 return release;
             }
             Some(Detached) if !bucket.is_within_share(last_id.0, floor.time, limits) => {
-                self.requested_keys.insert(&ticket.keys.reduced_key);
+                ticket.keys.add_to_fence(&mut self.requested_keys);
                 Release::AwaitsFence {
                     has_share: (limits.compute_share(self.agent_index))
                         .can_hold(lost_count + ticket.payment.cost.count_units()),

@@ -993,9 +993,7 @@ fn agent_has_the_whole_budget_while_its_sibling_and_a_shard_are_down() {
     assert!(count == 3, "KD20: an unused budget has {count} units");
 }
 
-/// See `journal/bugs/changed-budget-key-voids-fence.md`.
 #[test]
-#[should_panic(expected = "fence-refuses-similar-id: the unused budget is refused")]
 fn fence_covers_no_other_borrower_with_the_same_reduced_key() {
     let mut bank = TestBank::start(2, 1, 3);
     bank.agents[0].journal = None;
@@ -1003,10 +1001,31 @@ fn fence_covers_no_other_borrower_with_the_same_reduced_key() {
     bank.agents[1].journal = None;
     bank.restart_agent(0);
     bank.settle();
-    let mut query = build_revised_query(1, 1);
-    query.keys.key = build_key(7);
-    assert!(
-        bank.request_contribution(0, query),
-        "fence-refuses-similar-id: the unused budget is refused"
-    );
+    // The second key equals the reduced one.
+    for borrower in [7, 1] {
+        let mut query = build_revised_query(1, borrower);
+        query.keys.key = build_key(borrower);
+        assert!(bank.request_contribution(0, query), "{borrower}");
+    }
+    assert_eq!(bank.exhaust_revised_budget(0, 1), 0);
+}
+
+#[test]
+fn borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence() {
+    let mut bank = TestBank::start(2, 1, 3);
+    let count_grants = |bank: &mut TestBank, index: usize| {
+        let request_contribution = |job: &u32| {
+            let mut query = build_revised_query(1, 10 * index as u32 + job);
+            query.keys.key = build_key(7);
+            bank.request_contribution(index, query)
+        };
+        (0..4).filter(request_contribution).count()
+    };
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_revised_budget(1, 1), 3);
+    assert_eq!(count_grants(&mut bank, 1), 3);
+    bank.agents[1].journal = None;
+    bank.restart_agent(0);
+    bank.settle();
+    assert_eq!(count_grants(&mut bank, 0), 0);
 }
