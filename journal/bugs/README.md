@@ -274,7 +274,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Books and borrower IDs
 
-- [The repeat of a `book switch` that was killed after its renames fails (open)](completed-switch-cannot-be-repeated.md)
+- [The repeat of a `book switch` that was killed after its renames failed](completed-switch-cannot-be-repeated.md)
 - [An agent without a source ignored its sibling's book (SOURCE8)](agent-without-source-ignores-switch.md)
 - [A hyphen that only an alternation makes optional can split a borrower](alternation-splits-borrower.md)
 - [An ambiguous ID showed a customer after the budget was exhausted](ambiguous-id-shows-customer.md)

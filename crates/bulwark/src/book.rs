@@ -242,7 +242,9 @@ fn switch_book(file: &ConfigFile) -> anyhow::Result<()> {
         );
         std::thread::sleep(POLL_INTERVAL);
     };
-    wait_until_exclusive(data_directory, version, SWITCH_TIMEOUT)?;
+    let result = wait_until_exclusive(data_directory, version, SWITCH_TIMEOUT);
+    guard.finish_switch()?;
+    result?;
     println!("switched to the new {}", path.display());
     Ok(())
 }

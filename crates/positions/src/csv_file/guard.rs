@@ -6,6 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use bulwark_storage::sync_directory;
 use bulwark_types::{book::BookVersion, keys::RootSecret, time::Timestamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -36,6 +37,13 @@ pub struct StagingReport {
     pub confirmation_version: Option<FileVersion>,
     /// With the time from which the age counts.
     pub result: Result<(BookProfile, BookVersion, Timestamp), String>,
+}
+
+/// A switch that has begun its renames, and whose command has not ended.
+#[derive(Serialize, Deserialize)]
+struct PendingSwitch {
+    version: FileVersion,
+    book_version: BookVersion,
 }
 
 /// The last book that the agent accepted.
@@ -92,6 +100,7 @@ pub struct BookGuard {
     pub(super) confirmation_path: PathBuf,
     /// Has the staged book during a switch, where no export replaces it.
     pub(super) switching_path: PathBuf,
+    pending_switch_path: PathBuf,
     sketch_key: Option<SketchKey>,
 }
 
@@ -101,6 +110,7 @@ impl BookGuard {
         Self {
             confirmation_path: config.path.with_added_extension("confirm"),
             switching_path: config.path.with_added_extension("switching"),
+            pending_switch_path: config.path.with_added_extension("pending"),
             config,
             history_path: data_directory.join("newest-book.json"),
             baseline_path: data_directory.join("book-baseline.json"),
@@ -145,7 +155,7 @@ impl BookGuard {
     }
 
     /// Renames the staged book over the current one if the agent has loaded it and would use it, and
-    /// `check_version` accepts it. Returns its version.
+    /// `check_version` accepts it. Returns its version, and without a staged book does so again until [`Self::finish_switch`].
     ///
     /// Returns `None` if the agent has not reported on the staged file's current version yet.
     pub fn switch_to_staged_book(
@@ -154,6 +164,14 @@ impl BookGuard {
     ) -> anyhow::Result<Option<BookVersion>> {
         let path = get_staged_path(&self.config.path);
         (self.undo_incomplete_switch()).map_err(|error| CsvError::new(&path, error))?;
+        if !path.exists()
+            && let Ok(pending) = read_json_file::<PendingSwitch>(&self.pending_switch_path)
+            && FileVersion::find(&self.config.path)
+                .is_some_and(|own| own.has_same_content(pending.version))
+        {
+            sync_directory(get_directory(&path)).map_err(|error| CsvError::new(&path, error))?;
+            return Ok(Some(pending.book_version));
+        }
         let version = FileVersion::read(&path)?;
         let report = read_json_file::<StagingReport>(&self.report_path).ok();
         let confirmation_version = FileVersion::find(&self.confirmation_path);
@@ -179,9 +197,26 @@ impl BookGuard {
             let cause = "the file is older than another book, which the agent is loading or has refused; stage the newest book, or touch this file if it is the newest";
             return Err(CsvError::new(&path, cause).into());
         }
+        write_json_file(
+            &self.pending_switch_path,
+            &PendingSwitch {
+                version,
+                book_version,
+            },
+        )?;
         let is_renamed =
             (self.rename_staged_file(version)).map_err(|error| CsvError::new(&path, error))?;
         Ok(is_renamed.then_some(book_version))
+    }
+
+    /// Ends a switch, so that the next one fails without a staged book.
+    pub fn finish_switch(&self) -> Result<(), CsvError> {
+        let path = &self.pending_switch_path;
+        match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => (result.and_then(|()| sync_directory(get_directory(path))))
+                .map_err(|error| CsvError::new(path, error)),
+        }
     }
 
     /// Stages the file of a switch that has ended after its first rename, unless another one is staged.

@@ -1008,7 +1008,6 @@ async fn switch_that_is_killed_between_its_renames_can_be_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat of a completed switch has failed")]
 fn switch_that_is_killed_after_its_renames_can_be_repeated() {
     let fixture = build_deployed_fixture();
     let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
@@ -1016,8 +1015,18 @@ fn switch_that_is_killed_after_its_renames_can_be_repeated() {
     let (file, guard) = (fixture.open_file().unwrap(), fixture.build_guard());
     export_book(&staged_path, 2, 1);
     file.source.update_staged_book();
-    fs::rename(&staged_path, path).unwrap();
-    (guard.switch_to_staged_book(|_| Ok(()))).expect("the repeat of a completed switch has failed");
+    let switch_book = || guard.switch_to_staged_book(|_| Ok(()));
+    let version = switch_book().unwrap().unwrap();
+    assert!(!staged_path.exists());
+    assert_eq!(switch_book().unwrap(), Some(version));
+    guard.finish_switch().unwrap();
+    assert!(switch_book().is_err(), "an export has written no file");
+
+    export_book(&staged_path, 3, 0);
+    file.source.update_staged_book();
+    switch_book().unwrap().unwrap();
+    export_book(path, 4, 0);
+    assert!(switch_book().is_err(), "another book has replaced that one");
 }
 
 /// An agent of 1ae7cd0 wrote these files after it had accepted `build_rows(100)` and then `build_rows(101)`.
