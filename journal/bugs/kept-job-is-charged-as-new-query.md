@@ -14,4 +14,4 @@
 Test: `job_that_a_recovery_keeps_takes_a_later_attempt_after_an_unopened_release`. It costs the job one of its three attempts. It was not run on processes.
 
 **What remains.** The attempt still repeats if it is the third, or if contributors had already voted for the next one under the former recovery ID, which the log does not show. Granting that repeat would raise the burst above three units for each job.
-Always skipping to the third attempt would avoid the second case, and leave every kept job one lease. Both follow from the code, and were not run.
+Always skipping to the third attempt would avoid the second case, and leave every kept job one lease. Both follow from the code, and were not run on processes. `job_that_a_recovery_keeps_can_repeat_an_attempt_that_was_never_leased` shows the contributor's refusal, and is expected to fail.

@@ -357,6 +357,39 @@ async fn premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operat
     assert_eq!(desk.fetch_jwks().await, keys);
 }
 
+/// See `journal/contradictions.md`.
+#[tokio::test]
+#[should_panic(expected = "P1: the forced removal has lost the jobs of its shard")]
+async fn forced_removal_of_an_intact_shard_loses_no_job() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, topology) = (connect_desk(&cluster), cluster.get_topology());
+    let (jobs, processes) = (run_checks(&desk, "key").await, list_processes(&cluster, 1));
+    for &node in &processes {
+        cluster.pause_process(node).unwrap();
+    }
+    run_authority(&cluster, "retire-shard 1 --force").await;
+    run_authority(&cluster, "remove-shard 1 --force").await;
+    install_selectively(&cluster, |_| true).await;
+    let mut charged_count = None;
+    wait_until("the heir serves", async || {
+        let response = desk.build_read("/v1/account").send().await.unwrap();
+        charged_count = response.json::<Value>().await.unwrap()["charged_count"].as_u64();
+        charged_count.is_some()
+    })
+    .await;
+    let is_kept = |job: &&JobDocument| topology.get_job_shard(job.job_id) != ShardId(1);
+    assert!(
+        charged_count != Some(jobs.iter().filter(is_kept).count() as u64),
+        "P1: the forced removal has lost the jobs of its shard"
+    );
+    assert_eq!(charged_count, Some(jobs.len() as u64));
+}
+
 #[tokio::test]
 async fn removal_brings_back_no_job_that_a_recovery_of_the_retired_shard_has_lost() {
     let workspace = Workspace::acquire().await;

@@ -103,6 +103,24 @@ async fn job_that_a_recovery_keeps_exceeds_the_limit_once_for_each_attempt() {
     }
 }
 
+/// The recovery has interrupted the collection, so the log does not show the vote for attempt 1.
+/// See `journal/bugs/kept-job-is-charged-as-new-query.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "kept-job-is-charged-as-new-query: the repeated attempt is refused")]
+async fn job_that_a_recovery_keeps_can_repeat_an_attempt_that_was_never_leased() {
+    let mut agent = TestAgent::start();
+    let [.., last] = agent.exhaust_budget(1, 1).await;
+    let checks = [last.with_attempt(1)];
+    assert_eq!(agent.collect_rows(&checks).await, [Contributed]);
+    agent.recovery_id += 1;
+    let answers = agent.collect_rows(&checks).await;
+    assert!(
+        answers != [EXHAUSTED],
+        "kept-job-is-charged-as-new-query: the repeated attempt is refused"
+    );
+    assert_eq!(answers, [Contributed]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_a_charged_job_exceeds_the_limit_and_the_excess_delays_later_units() {
     let mut agent = TestAgent::start();
