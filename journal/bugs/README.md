@@ -548,7 +548,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## The ledger and its clocks
 
-- [Deadlines are too long after the restart of a shard whose time is ahead (open)](restart-with-lead-lengthens-deadlines.md)
+- [Deadlines were too long after the restart of a shard whose time is ahead](restart-with-lead-lengthens-deadlines.md)
 - [On slow disks, the loss of the leader repeated elections for up to 9 s](slow-disks-repeat-elections.md)
 - [A step of one replica's clocks stopped ledger time (RESULT1)](clock-step-freezes-ledger-time.md)
 - [Corrected clocks left a shard frozen](corrected-clocks-freeze-shard.md)

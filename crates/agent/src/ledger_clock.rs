@@ -5,6 +5,9 @@ use std::time::Duration;
 use bulwark_types::time::Timestamp;
 use tokio::time::Instant;
 
+/// An estimate that is wrong by more than this has missed a suspension of the host or a stop of ledger time.
+pub const MAX_ESTIMATE_ERROR: Duration = Duration::from_millis(50);
+
 /// A lower bound on ledger time, so that a deadline derived from it is never too late.
 #[derive(Debug, Clone, Copy)]
 pub struct LedgerClock {
@@ -36,7 +39,10 @@ impl LedgerClock {
         };
         let min_round_trip = previous.min_round_trip.min(round_trip);
         let estimate = previous.get_time_at(received_at);
-        if estimate > ledger_time.add_ms(round_trip.as_millis() as u64) {
+        let latest_time = ledger_time.add_ms(round_trip.as_millis() as u64);
+        if estimate > latest_time.add_ms(MAX_ESTIMATE_ERROR.as_millis() as u64) {
+            // Ledger time has stood still, perhaps while the request waited for a leader. Only the sample is a lower bound.
+        } else if estimate > latest_time {
             // Rounding, drift or a new leader made the estimate too late. A delayed request would have
             // hidden that, so any delay was the response's.
             let delay = round_trip - min_round_trip;
@@ -79,6 +85,34 @@ mod tests {
             let clock = LedgerClock::update(Some(clock), ledger_time, at(2000), at(3000));
             assert_eq!(clock.get_time_at(at(3000)), ledger_time.add_ms(1000));
         }
+    }
+
+    /// Ledger time stands still from 2 s to 6 s. Returns the estimate's lead after a read that has waited since `sent_ms`.
+    fn measure_lead_after_stop(sent_ms: u64) -> u64 {
+        let start = Instant::now();
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let clock = LedgerClock::update(None, Timestamp(50_000), at(0), at(0));
+        let clock = LedgerClock::update(Some(clock), Timestamp(52_000), at(sent_ms), at(6000));
+        clock.get_time_at(at(6000)).0 - 52_000
+    }
+
+    #[test]
+    fn read_that_waits_for_the_end_of_a_stop_of_ledger_time_leaves_no_lead() {
+        assert_eq!([2100, 5000].map(measure_lead_after_stop), [0, 0]);
+    }
+
+    /// See `journal/bugs/restart-with-lead-lengthens-deadlines.md`.
+    #[test]
+    #[should_panic(
+        expected = "restart-with-lead-lengthens-deadlines: the estimate leads by the stop"
+    )]
+    fn read_that_spans_a_whole_stop_of_ledger_time_leaves_no_lead() {
+        let lead_ms = measure_lead_after_stop(2000);
+        assert!(
+            lead_ms != 4000,
+            "restart-with-lead-lengthens-deadlines: the estimate leads by the stop"
+        );
+        assert_eq!(lead_ms, 0);
     }
 
     #[test]

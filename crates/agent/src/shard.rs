@@ -30,7 +30,7 @@ use crate::{
     key_set::KeySet,
     late_agents::LateAgents,
     ledger::{Ledger, LedgerError},
-    ledger_clock::LedgerClock,
+    ledger_clock::{LedgerClock, MAX_ESTIMATE_ERROR},
     reachability::Reachability,
 };
 
@@ -44,8 +44,6 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_READ_RETRY_COUNT: u32 = 2;
 /// Bounds the ledger reads that unauthenticated requests for the key set can cause.
 const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
-/// If the wall clock gains more on the monotonic clock, the host may have been suspended.
-const MAX_WALL_CLOCK_GAIN: Duration = Duration::from_millis(50);
 
 /// The newest directory.
 #[derive(Clone)]
@@ -73,7 +71,7 @@ impl ShardView {
     /// Returns whether `clock` may lag, since the monotonic clock stops while the host is suspended.
     pub fn may_precede_suspension(&self) -> bool {
         (self.request_wall_time.elapsed())
-            .is_ok_and(|elapsed| elapsed > self.requested_at.elapsed() + MAX_WALL_CLOCK_GAIN)
+            .is_ok_and(|elapsed| elapsed > self.requested_at.elapsed() + MAX_ESTIMATE_ERROR)
     }
 }
 
@@ -149,7 +147,7 @@ impl Shard {
         let now = Instant::now();
         self.view.send_if_modified(|view| {
             if let Some(view) = view
-                && view.clock.get_time_at(now + MAX_WALL_CLOCK_GAIN) < ledger_time
+                && view.clock.get_time_at(now + MAX_ESTIMATE_ERROR) < ledger_time
             {
                 Arc::make_mut(view).clock.raise_time(ledger_time, now);
             }
