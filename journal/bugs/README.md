@@ -507,6 +507,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [HANG26: a dead, paused or slow bank costs checks below the capacity](absent-bank-expires-jobs.md)
 - [One bank's backlog cost small banks their checks with short timeouts (LOAD9, LOAD10)](backlog-refuses-short-timeouts.md)
 - [One bank's batch with long timeouts makes other banks' checks get 429, or expire](batch-refuses-other-banks-checks.md)
+- [The leader's byte limit was below an agent's pending checks](caller-byte-limit-below-pending-checks.md)
 - [HANG28: a sudden loss of capacity expires admitted jobs](capacity-loss-expires-jobs.md)
 - [A cold shard with slow disks refused nearly every check (LOAD1, LOAD5)](cold-shard-with-slow-disks.md)
 - [`bulwark submit` reported a refusal of a check that was saved and charged](command-reports-refusal-of-saved-check.md)
@@ -514,11 +515,11 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Draining a group refused checks until the last agent had the revision](drain-refuses-checks.md)
 - [A bank that only one other bank reaches fails the remaining banks' checks](early-replacement-refuses-checks.md)
 - [An expired `sslcrl` was accepted](expired-crl-accepted.md)
-- [A lasting rise of the latency made the leader refuse nine checks in ten](higher-latency-collapses-window.md)
 - [An invalid job expired when only one or two members could see its error](few-findings-expire-invalid-job.md)
 - [A leader whose clocks had stopped issued successes after their deadlines](frozen-leader-extends-deadlines.md)
 - [Full ledger links expire admitted checks](full-ledger-links-expire-checks.md)
 - [With full ledger links, a bank within its fair share was refused](full-ledger-links-refuse-fair-share.md)
+- [A lasting rise of the latency made the leader refuse nine checks in ten](higher-latency-collapses-window.md)
 - [STALL11: jobs expired or were refused beside an idle group](jobs-stay-at-group-that-cannot-finish.md)
 - [A bank within its share was refused during a cold start](light-bank-refused-in-cold-start.md)
 - [CLIENT17: one long timeout extends every later job's retention](long-timeout-extends-retention.md)
@@ -538,8 +539,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A burst from many banks was admitted at many times the window](simultaneous-burst.md)
 - [A slow disk at both agents of a bank made an idle shard refuse checks](slow-bank-disk-causes-refusals.md)
 - [One bank's slow disk made an idle shard refuse other banks' checks](slow-disk-refuses-other-banks.md)
-- [An overloaded shard refused a bank within its share after a gap of 400 ms](stall-refuses-small-bank.md)
 - [A stale refusal could panic the leader](stale-refusal-panics-leader.md)
+- [An overloaded shard refused a bank within its share after a gap of 400 ms](stall-refuses-small-bank.md)
 - [HANG27: on a starved agent or host, admitted jobs miss their deadlines](starved-host-misses-deadlines.md)
 - [A suspended agent shortened deadlines](suspended-agent-shortens-deadlines.md)
 - [Two slow clocks kept jobs live after their deadlines (RESULT19)](two-slow-clocks-extend-deadlines.md)

@@ -9,7 +9,7 @@ use bulwark_messages::{
     ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
 };
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_transport::{Channel, Inbox, Incoming, Network};
+use bulwark_transport::{Channel, Inbox, Incoming, MAX_CALL_COUNT, Network};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
@@ -33,8 +33,9 @@ use crate::{
 
 /// One thread serves about 15,000 jobs/s. See `journal/ledger-throughput.md`.
 const CLIENT_THREAD_COUNT: usize = 2;
-/// The most request bytes of one caller in progress on one channel. A further request is not answered.
-const MAX_CALLER_BYTES: usize = 32 << 20;
+/// The most request bytes of one caller in progress. A further call ends as unanswered, which its caller must take
+/// for an unknown outcome. So this holds the longest submission for each call that a link can have in progress.
+const MAX_CALLER_BYTES: usize = MAX_CALL_COUNT * (5 << 10);
 /// Signatures are a third of the leader's work. A report with this many is verified on a thread of
 /// its own, which pays for the two thread switches. See `journal/ledger-throughput.md`.
 const MIN_OFFLOADED_COMPLETION_COUNT: usize = 8;
@@ -297,4 +298,55 @@ async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
     incoming.responder.respond(wire::encode(&response));
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_messages::{
+        batch_api::{BorrowerEnvelope, CheckSubmission},
+        ledger_api::BankRequest,
+    };
+    use bulwark_types::{
+        MAX_CONTRIBUTOR_COUNT,
+        batch::{EncryptedBorrower, EncryptedRequest, WrappedKey},
+        ids::BankId,
+        keys::RootSecret,
+        options::Priority,
+        reference::MAX_REFERENCE_LENGTH,
+    };
+
+    use super::*;
+    use crate::testing::build_terminal_entry;
+
+    #[test]
+    fn byte_limit_of_a_caller_holds_the_longest_submission_for_each_call() {
+        let mut header = build_terminal_entry(0).record.header;
+        header.contributors = (0..MAX_CONTRIBUTOR_COUNT as u16).map(BankId).collect();
+        let secret: RootSecret = "01".repeat(32).parse().unwrap();
+        let reference = "\u{10000}".repeat(MAX_REFERENCE_LENGTH);
+        header.reference = Some(secret.seal_reference(&header, &reference).into());
+        let key = WrappedKey {
+            key_id: [1; 4],
+            ciphertext: [2; 16],
+        };
+        let submission = CheckSubmission {
+            header,
+            timeout_ms: u32::MAX,
+            route_revision: u64::MAX,
+            borrower: BorrowerEnvelope {
+                borrower: EncryptedBorrower(vec![3; EncryptedBorrower::MAX_LENGTH].into()),
+                wrapped_keys: vec![key; MAX_CONTRIBUTOR_COUNT],
+            },
+            request: EncryptedRequest(vec![4; EncryptedRequest::LENGTH].into()),
+            claim: None,
+            priority: Priority::Live,
+            has_callback: true,
+        };
+        let request = BankRequest::SubmitCheck(submission.into());
+        let length = wire::encode(&LedgerRequest::Bank(Default::default(), request)).len();
+        assert!(
+            length * MAX_CALL_COUNT <= MAX_CALLER_BYTES,
+            "a submission has {length} bytes"
+        );
+    }
 }
