@@ -26,7 +26,7 @@ None saw a lost job, or two results for one. The author of the holds' fixes foun
 | A [hold ends early](bugs/gap-revives-expired-holds.md) after a stop, lagging clocks and a sibling's absence | It was found too late to undo three dependent commits. It is a wrong approval, and comes first. |
 | A damaged index on an expression with a backslash is not checked | The same |
 | A [cold shard on slow disks](bugs/cold-shard-with-slow-disks.md) can keep refusing, as in 28eb9ef9 | Its fix ended two lasting outages of a warm shard |
-| A fence also refuses similar IDs | Without it, a sibling could exceed the budget |
+| A fence also refuses similar IDs | Without it, a sibling could exceed the budget. It was [fixed later](bugs/changed-budget-key-voids-fence.md#that-fix-refused-similar-ids). |
 | A hold does not expire while its shard is silent | The alternative approved rivals beside it |
 
 ## Not done
@@ -38,13 +38,15 @@ None saw a lost job, or two results for one. The author of the holds' fixes foun
 - `scripts/test-mutations`, `scripts/test-release` and the README's commands on two cores were not run.
 - Many new tests were not run without their fixes. The fix of the heartbeats' step in the expiry clock has no test in CI.
 - The proof step for a hung disk in `docs/internals/replication.md` has no reviewer.
-- `job_is_collected_again_after_a_restart_and_only_valid_shares_complete_it` hung once on a saturated host, probably while its last replica stopped. It was not traced.
+- `job_is_collected_again_after_a_restart_and_only_valid_shares_complete_it` hung once on a saturated host. The cause was [in the tests' support code](bugs/tests-stop-replica-deadlock.md).
 
 ## Leads
 
-- A second recovery from one copy with `--not-rolled-back` seems not to inherit the first one's need for witnesses.
+- A second recovery from one copy with `--not-rolled-back` seems not to inherit the first one's need for witnesses. [Reproduced and fixed](bugs/second-recovery-drops-witnesses.md).
 - With 60 banks, handshakes may exceed the 2 s in which siblings must answer after a recovery, which would lose the kept jobs' outcomes.
-- The leader drops requests beyond 32 MiB for each caller without an answer.
+- The leader drops requests beyond 32 MiB for each caller without an answer. Such a call ends at once, but [the limit was too low](bugs/caller-byte-limit-below-pending-checks.md).
 - A cold shard at a round trip of 120 to 150 ms expired 8 to 23% of its first checks, on shared cores.
 - One of 1,600 checks was incomplete during a rebalance on one busy core.
-- Sparse journal slots on a full disk, and stale key confirmations with 60 banks.
+- Sparse journal slots on a full disk. Refuted on processes: a lender's `data/` was filled to 0, 1, 2 and 4 free blocks under bursts of 60 checks, with and without a kill. The bank was missing once a write failed, and returned when space did.
+  Each of 259 approvals had its audit line, and the export named no gap. While the disk is full, the agent is ready from each reopening of its journal until the next failed write.
+- Stale key confirmations with 60 banks.
