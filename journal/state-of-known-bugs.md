@@ -147,7 +147,7 @@ A script checked that each named test is in the source, and that it is marked as
 | KL1 | Every recovery lost the live jobs | fixed | See LEDGER10. |
 | KL2 | A backup lacks later jobs | no fix | No surviving process has those jobs. `recoveries_among_random_changes_lose_only_what_they_announce` asserts the announced loss. [Entry](bugs/copy-lacks-later-jobs.md). |
 | KL3 | Three rolled-back disks lose jobs | no fix | The shard equals one that stopped earlier, so only a witness can show the loss: `a_loss_by_three_rolled_back_disks_shows_to_a_witness_and_a_survivor`. [Entry](bugs/copy-lacks-later-jobs.md). |
-| KL4 | A removed shard's jobs were lost | open | The restored heir is LEDGER8, which is fixed. An early `remove-shard --force` still loses the jobs once three operators install it, which `premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operators` asserts. No expected failure. [Entry](contradictions.md). |
+| KL4 | A removed shard's jobs were lost | open | The restored heir is LEDGER8, which is fixed. An early `remove-shard --force` still loses the jobs once three operators install it, which `premature_removal_loses_jobs_only_with_the_approval_of_the_heirs_operators` asserts. `forced_removal_of_an_intact_shard_loses_no_job` (xfail). [Entry](contradictions.md). |
 | KL5 | An older hold file misses a hold after a recovery | no fix | Every running process has the state of a history without that hold: `older_file_gives_no_vote_without_a_hold_after_the_recovery_of_the_sole_shard` (xfail). [Entry](bugs/single-copy-misses-hold.md). |
 | KL6 | A lost root secret makes jobs unreadable | no fix | Only that secret unmasks the verdicts, which P6 requires. `jobs_of_a_lost_root_secret_are_listed_as_unreadable` asserts it. No new attempt. [Entry](root-secret-evidence.md). |
 | KL7 | The audit export named no gap after a lost `data/` | open | Narrowed: `export_of_a_sole_agent_names_the_loss_of_its_data_directory`. One case of an heir remains: `rollback_that_only_an_heir_shows_outlasts_its_import` (xfail). [Entry](bugs/lost-directory-hides-audit-gap.md). |
