@@ -3,13 +3,13 @@
 Two lists described that release. Independent model testers showed the bugs LEDGER1 to TOOL10 on its binary, and a model compiled the rows KL1 to KU20 from the project's own records. Some bugs are in both.
 Bugs that were found later are in [the index of bugs](bugs/README.md), and those that are still open in [Known issues](../docs/known-issues.md).
 
-| State | Meaning | Rows |
-|---|---|---|
-| fixed | The named test covers the fix, and has no mark. | 134 |
-| open | All or part of the bug remains. "(xfail)" marks its expected failure. | 59 |
-| no fix | The linked entry argues that what remains cannot be fixed without breaking another promise. | 23 |
-| stated limit | A fix needs a feature: protection against cheating parties, or pseudonyms for applicants. | 8 |
-| partly examined, not examined | An unexplained observation or an untried lead | 10, 9 |
+| State | Meaning |
+|---|---|
+| fixed | The named test covers the fix, and has no mark. |
+| open | All or part of the bug remains. "(xfail)" marks its expected failure. |
+| no fix | The linked entry argues that what remains cannot be fixed without breaking another promise. |
+| stated limit | A fix needs a feature: protection against cheating parties, or pseudonyms for applicants. |
+| partly examined, not examined | An unexplained observation or an untried lead |
 
 A script checked that each named test is in the source, and that it is marked as an expected failure exactly where this table says so. The tests were not run for this table, and the results of runs are those of the linked entries.
 
@@ -190,21 +190,21 @@ A script checked that each named test is in the source, and that it is marked as
 | KS17 | Eight clients filled a relay link | fixed | `many_clients_leave_room_on_the_link_for_another`. [Entry](bugs/eight-clients-fill-relay-link.md). |
 | KS18 | The authority accepted a truncated root secret | fixed | `a_secret_that_the_previous_release_rotated_needs_its_former_lines`. [Entry](bugs/former-root-secret-line-unchecked.md). |
 | KH1 | An excluded replica completes no majority | no fix | Counting it loses writes if two disks roll back: `an_excluded_replica_completes_a_majority` (xfail). [Entry](bugs/excluded-replica-blocks-majority.md). |
-| KH2 | A restarted majority waits for the rest | no fix | Four replicas cannot exclude that the fifth and two rolled-back disks held a write. Expected failure: `four_replicas_serve_after_a_restart_of_all_five`. [Entry](bugs/excluded-replica-blocks-majority.md). |
+| KH2 | A restarted majority waits for the rest | no fix | Four replicas cannot exclude that the fifth and two rolled-back disks held a write. `four_replicas_serve_after_a_restart_of_all_five` (xfail). [Entry](bugs/excluded-replica-blocks-majority.md). |
 | KH3 | A cold shard with slow disks | open | See LOAD1. |
 | KH4 | Refusals after dropped connections | open | Shortened: `lost_connections_to_other_banks_reopen_gradually_and_refute_no_keys`. No expected failure, since it takes about 100 agents. [Entry](bugs/handshake-storm-sustains-itself.md). |
 | KH5 | A sole agent's damaged journal exhausts budgets | open | `damaged_journal_of_a_sole_agent_leaves_unused_budgets` (xfail). [Entry](bugs/lost-charges-refuse-unused-budgets.md). |
 | KH6 | No approval while a bank is missing | no fix | P11 requires it, since that bank may hold the debt. `bank_reports_its_own_outage_and_a_second_outage_is_424` asserts it. No new attempt. [Entry](consortium-checks.md). |
 | KH7 | A stopped shard's keys get 503 | no fix | That shard may have the key's job. Issued keys avoid it: `issued_keys_avoid_a_paused_shard`. No new attempt. [Entry](shard-outage.md). |
 | KH8 | A large fence stops the sibling | open | `fence_of_very_many_budgets_stops_no_other_borrower` (xfail). [Entry](bugs/one-agent-stops-its-sibling.md). |
-| KH9 | After a sole shard's recovery, a bank needs all agents | no fix | The silent agent may have approved a hold in the lost entries. `--not-rolled-back` avoids it. Expected failure: `bank_contributes_after_the_recovery_of_the_sole_shard_while_an_agent_is_down`. [Entry](leads-holds.md#outages-that-stay). |
-| KH10 | A new or fenced agent waits for every shard | open | No fix with two shards. A design for three or more was rejected unbuilt. Expected failure: `agent_without_its_file_contributes_while_one_of_three_shards_is_down`. [Entry](leads-holds.md#outages-that-stay). |
+| KH9 | After a sole shard's recovery, a bank needs all agents | no fix | The silent agent may have approved a hold in the lost entries. `--not-rolled-back` avoids it. `bank_contributes_after_the_recovery_of_the_sole_shard_while_an_agent_is_down` (xfail). [Entry](leads-holds.md#outages-that-stay). |
+| KH10 | A new or fenced agent waits for every shard | open | No fix with two shards. A design for three or more was rejected unbuilt. `agent_without_its_file_contributes_while_one_of_three_shards_is_down` (xfail). [Entry](leads-holds.md#outages-that-stay). |
 | KH11 | A client was cut from the leader for 10 minutes | fixed | `leadership_moves_after_every_new_cut_of_one_client`. [Entry](bugs/unreachable-leader-keeps-leading.md). |
 | KH12 | A shard waits for three agreeing clocks | no fix | It could otherwise break P3. `a_shard_whose_clocks_all_step_waits_until_three_agree` asserts it. No new attempt. [Entry](ledger-time-needs-three-clocks.md). |
 | KH13 | A bank that lacks a new key gets 503 | open | `checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent` (xfail). [Entry](bugs/early-replacement-refuses-checks.md). |
 | KH14 | A removal without deactivation gives 503 | open | `agent_that_installs_a_removal_before_the_replicas_accepts_checks` (xfail). [Entry](bugs/bank-removal-signs-input-invalid.md). |
 | KH15 | An unwritable seen-entry file stops an agent's results | no fix | Without that write, a rollback could give a second result. A sibling now takes over: `test_sibling_delivers_while_the_holders_disk_hangs`. [Entry](bugs/seen-entry-lock-stops-agent.md). |
-| KH16 | A shard's table of holds fills | no fix | Removing a declined claim early would show its verdict to the replicas. Expected failure: `declined_claim_takes_no_space_in_a_table_for_its_time_to_live`. [Entry](leads-holds.md). |
+| KH16 | A shard's table of holds fills | no fix | Removing a declined claim early would show its verdict to the replicas. `declined_claim_takes_no_space_in_a_table_for_its_time_to_live` (xfail). [Entry](leads-holds.md). |
 | KH17 | A PostgreSQL reload takes over 15 s | open | No new attempt, and no expected failure: it is a benchmark's figure. [Entry](postgresql-mirror.md). |
 | KD1 | One slow agent machine degrades the shard | open | See LOAD3. |
 | KD2 | A cold shard beside a slow agent | open | See LOAD3. |
