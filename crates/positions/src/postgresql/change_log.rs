@@ -173,9 +173,13 @@ impl<'a> ChangeLog<'a> {
             .map(|column| format!("{}.{}", column.table_name, column.name));
         let control = &self.layout.control_query;
         let branches = (self.layout.list_branches().iter()).map(|branch| {
+            let query = branch.format_query();
+            // A script that was read in another encoding has other characters here too.
+            let characters =
+                BTreeSet::from_iter(query.chars().filter(|character| !character.is_ascii()));
             [
                 branch.name.clone(),
-                compute_text_hash(&branch.format_query()),
+                compute_text_hash(&query) + &String::from_iter(characters),
             ]
         });
         json!({

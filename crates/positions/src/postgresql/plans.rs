@@ -23,6 +23,8 @@ pub struct Plan {
     row_count: f64,
     #[serde(rename = "Relation Name")]
     relation_name: Option<String>,
+    #[serde(rename = "Parent Relationship", default)]
+    parent_relationship: String,
     #[serde(rename = "Plans", default)]
     children: Vec<Plan>,
 }
@@ -34,14 +36,26 @@ struct Explanation {
 }
 
 impl Plan {
-    /// Returns the cost of running each scan once. That of a scan with a subquery includes every run of the subquery.
-    fn sum_scan_costs(&self) -> f64 {
+    fn is_subquery(&self) -> bool {
+        self.parent_relationship == "SubPlan"
+    }
+
+    fn has_subquery(&self) -> bool {
+        self.is_subquery() || self.children.iter().any(Self::has_subquery)
+    }
+
+    /// Returns the cost of running each scan once. That of a scan includes every run of its subqueries, and a subquery
+    /// that several scans share is shown only below the first. So with `may_run_subquery`, a scan counts by its rows.
+    fn sum_scan_costs(&self, may_run_subquery: bool) -> f64 {
+        let may_run_subquery = may_run_subquery && !self.is_subquery();
         let own_cost = match (&self.children[..], &self.relation_name) {
-            ([], _) => self.total_cost,
-            (_, Some(_)) => self.row_count * ROW_COST,
+            ([], _) if !may_run_subquery => self.total_cost,
+            ([], _) | (_, Some(_)) => self.row_count * ROW_COST,
             (_, None) => 0.0,
         };
-        own_cost + self.children.iter().map(Self::sum_scan_costs).sum::<f64>()
+        let child_costs =
+            (self.children.iter()).map(|child| child.sum_scan_costs(may_run_subquery));
+        own_cost + child_costs.sum::<f64>()
     }
 }
 
@@ -70,9 +84,10 @@ pub async fn configure_scans(
     let plan = explain_query(connection, query).await?;
     let objects = Vec::from_iter(dependencies.iter().filter(|object| !object.is_copied));
     // A plan does not show the queries in a function.
-    if plan.is_some_and(|plan| plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs())
-        || (objects.iter())
-            .any(|object| object.has_query || object.kind == ObjectKind::OpaqueFunction)
+    if plan.is_some_and(|plan| {
+        plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs(plan.has_subquery())
+    }) || (objects.iter())
+        .any(|object| object.has_query || object.kind == ObjectKind::OpaqueFunction)
     {
         enable_indexes(true).await?;
         check_collation_versions(connection, &objects).await?;

@@ -100,12 +100,13 @@ pub fn format_with_clause(
     let find_index =
         |name: &str| (relations.iter()).position(|relation| relation.qualified_name == name);
     let rename_relations = |text: &str| {
+        let starts = list_from_item_starts(text);
         let rename_relation = |captures: &Captures| {
             let token = captures.get_match();
-            let (before, after) = (&text[..token.start()], &text[token.end()..]);
-            // A type or a function can have the relation's name.
+            let after = &text[token.end()..];
+            // A column, a type or a function can have the relation's name.
             let index = find_index(token.as_str())
-                .filter(|_| !before.ends_with("::") && !after.starts_with('('));
+                .filter(|_| starts.contains(&token.start()) && !after.starts_with('('));
             // The server writes keywords in uppercase.
             let has_alias = matches!(after.as_bytes(), [b' ', b'a'..=b'z' | b'_' | b'"', ..]);
             match index {
@@ -127,9 +128,65 @@ pub fn format_with_clause(
     [format!("WITH RECURSIVE {queries}"), name]
 }
 
+/// The last clause of a query that has begun within one pair of parentheses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Clause {
+    Select,
+    From,
+    Other,
+}
+
+/// Returns the offsets at which an item of a `FROM` clause starts in the result of `pg_get_viewdef`. That has each join
+/// condition, and each expression with the keyword `FROM`, in parentheses.
+fn list_from_item_starts(text: &str) -> BTreeSet<usize> {
+    let (mut starts, mut outer_clauses) = (BTreeSet::new(), Vec::new());
+    let (mut clause, mut previous, mut end) = (Clause::Other, "", 0);
+    for token in TOKEN.find_iter(text) {
+        let is_start = clause == Clause::From
+            && (matches!(previous, "FROM" | "JOIN" | "ONLY" | "(")
+                || text[end..token.start()].contains(','));
+        if is_start {
+            starts.insert(token.start());
+        }
+        clause = match token.as_str() {
+            "(" => {
+                outer_clauses.push(clause);
+                if is_start {
+                    Clause::From
+                } else {
+                    Clause::Other
+                }
+            }
+            ")" => outer_clauses.pop().unwrap_or(Clause::Other),
+            "SELECT" => Clause::Select,
+            "FROM" if clause == Clause::Select => Clause::From,
+            "WHERE" | "GROUP" | "ORDER" | "WINDOW" | "VALUES" | "UNION" | "EXCEPT"
+            | "INTERSECT"
+                if clause == Clause::From =>
+            {
+                Clause::Other
+            }
+            _ => clause,
+        };
+        (previous, end) = (token.as_str(), token.end());
+    }
+    starts
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_relations_start_an_item_of_a_from_clause() {
+        let text = "SELECT a.c, EXTRACT(year FROM a.c), (SELECT a.c FROM a.r1) FROM ((a.r2 a(x, y) JOIN ONLY a.r3 ON ((a.c = f(a.c, a.c))))
+            LEFT JOIN (WITH w AS (SELECT a.c FROM a.r4), v AS (VALUES (a.c), (a.c)) SELECT a.c, a.c FROM w, a.r5) s USING (c)), a.r6,
+            LATERAL unnest(a.c) WITH ORDINALITY u(c, n), a.r7, (VALUES (a.c), (a.c)) v WHERE (a.c IS DISTINCT FROM a.c) GROUP BY a.c, a.c
+            UNION SELECT a.c FROM a.r8 ORDER BY a.c, a.c";
+        let names = (list_from_item_starts(text).into_iter())
+            .filter_map(|start| text[start..].strip_prefix("a.")?.get(..2));
+        assert_eq!(Vec::from_iter(names).join(" "), "r1 r2 r3 r4 r5 r6 r7 r8");
+    }
 
     #[test]
     fn hash_of_a_view_survives_an_upgrade_of_the_server() {

@@ -46,6 +46,35 @@ fn snapshot_does_not_scan_a_table_for_each_loan() {
 }
 
 #[test]
+fn snapshot_of_partitions_does_not_scan_a_table_for_each_loan() {
+    let server = start_server("loans");
+    server.run_sql(&format!(
+        "CREATE TABLE book (LIKE loans INCLUDING ALL) PARTITION BY HASH (id);
+         CREATE TABLE even PARTITION OF book FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+         CREATE TABLE odd PARTITION OF book FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+         INSERT INTO book TABLE loans; ANALYZE; {}",
+        define_views("(SELECT id, borrower, (SELECT amount FROM entries WHERE loan = id) AS balance, payment FROM book) l")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    let row_count = count_read_entries(&server, source);
+    assert!(row_count < 20 * LOAN_COUNT, "{row_count}");
+}
+
+#[test]
+fn column_with_the_qualified_name_of_a_table_is_not_replaced() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE SCHEMA loans; CREATE TABLE loans.borrower AS SELECT DISTINCT borrower AS ssn FROM loans; {}",
+        define_views("loans JOIN loans.borrower ON ssn = loans.borrower")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE loans SET balance = 1");
+    source.assert_balance(DEBTOR, 2);
+}
+
+#[test]
 fn read_does_not_group_a_table_for_each_loan() {
     for (loan_id, is_indexed) in [("'L' || id", true), ("id", true), ("'L' || id", false)] {
         let rows = format!(

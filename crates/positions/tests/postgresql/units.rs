@@ -517,6 +517,26 @@ fn wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused() {
 }
 
 #[test]
+fn literal_of_a_branch_is_installed_in_any_encoding() {
+    let server = start_united_server(100);
+    server.run_sql(&format!(
+        "ALTER TABLE cards ADD status text DEFAULT 'débloqué'; {ADD_CARDS}; {} DELETE FROM loans WHERE id <= 10",
+        define_views("(TABLE loans UNION ALL SELECT id, borrower, balance, payment FROM cards WHERE status = 'débloqué') l")
+    ));
+    // That is the default of psql without a terminal, in a database with this encoding.
+    server.run_sql("ALTER ROLE owner SET client_encoding = 'LATIN1'");
+    server.install_change_log(MEANS).unwrap();
+    assert_contains(&server.check_database(MEANS).unwrap_err(), WRONG_UNIT);
+    // A tool that sends the script as one string converts it before its first statement runs.
+    let script = std::fs::read_to_string(server.get_directory().join("bulwark.sql")).unwrap();
+    server.run_sql(&script);
+    assert_contains(
+        &server.check_database(MEANS).unwrap_err(),
+        "installed for union_branches",
+    );
+}
+
+#[test]
 fn large_branch_whose_loans_are_all_replaced_in_a_wrong_unit_is_refused_at_once() {
     let server = start_united_server(3000);
     server.run_sql("INSERT INTO cards TABLE loans");

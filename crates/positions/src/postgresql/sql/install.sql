@@ -2,6 +2,7 @@
 -- Run this as the owner of its tables: psql --set ON_ERROR_STOP=1 --file FILE
 -- It can be run again. DROP SCHEMA {schema} CASCADE removes everything, including the triggers.
 BEGIN;
+SET LOCAL client_encoding = 'UTF8';
 SET LOCAL lock_timeout = '5s';
 CREATE SCHEMA IF NOT EXISTS {schema};
 
