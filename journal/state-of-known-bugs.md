@@ -66,7 +66,7 @@ A script checked that each named test is in the source, and that it is marked as
 | SOURCE8 | An agent without a source ignored a switch | fixed | `agent_without_a_source_contributes_only_while_the_newest_book_is_empty`. [Entry](bugs/agent-without-source-ignores-switch.md). |
 | SOURCE9 | An `as_of` column hid replaced rows | fixed | `replaced_loans_need_a_confirmation_whatever_the_other_columns_have`. [Entry](bugs/as-of-column-hides-replaced-rows.md). |
 | SOURCE10 | A non-ASCII column counted as unnamed | fixed | `declaration_covers_no_column_with_another_name`. [Entry](bugs/column-name-counts-as-unnamed.md). |
-| SOURCE11 | A wrong unit in one `UNION` branch | open | Narrowed: `union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit`. One shape remains: `wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused` (xfail). [Entry](bugs/postgresql-unit-of-one-branch.md). |
+| SOURCE11 | A wrong unit in one `UNION` branch | open | Narrowed: `union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit`, `branch_beside_an_equal_fallback_has_its_own_means`. Text or JSON beside an equal fallback remains: `wrong_unit_of_text_beside_an_equal_fallback_is_refused` (xfail). [Entry](bugs/postgresql-unit-of-one-branch.md). |
 | SOURCE12 | A numeric ID was cast to text | fixed | `numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower`. [Entry](bugs/postgresql-numeric-id-cast-to-text.md). |
 | SOURCE13 | Two revisions read two borrowers | fixed | `id_that_another_revision_can_read_as_another_borrower_is_refused`. [Entry](bugs/two-revisions-read-two-borrowers.md). |
 | SOURCE14 | A round ID failed nearby IDs | no fix | Fixed for three significant digits: `id_that_can_be_scientific_notation_is_unreadable_and_fails_no_other_borrower`. A correct ID with six equals a rounded one: `correct_id_with_six_significant_digits_fails_no_nearby_id` (xfail). [Entry](bugs/round-id-fails-nearby-ids.md). |
@@ -134,7 +134,7 @@ A script checked that each named test is in the source, and that it is marked as
 | LOAD8 | A review drained its group | fixed | `background_rows_keep_the_reserve_of_their_only_group`. [Entry](bugs/review-drains-its-only-group.md). |
 | LOAD9 | A backlog costs small banks their checks | open | The model passes `backlog_with_long_timeouts_costs_a_small_bank_nothing`, and the script fails on a busy host. No expected failure. [Entry](bugs/backlog-refuses-short-timeouts.md). |
 | LOAD10 | An idle shard refuses short timeouts | open | `test_idle_shard_admits_checks_with_a_short_timeout` (xfail). [Entry](bugs/backlog-refuses-short-timeouts.md). |
-| TOOL1 | `batch` approved on shifted cells | fixed | `split_amount_is_refused_in_a_row_that_omits_a_cell`. [Entry](bugs/batch-approves-shifted-cells.md). |
+| TOOL1 | `batch` approved on shifted cells | fixed | `split_amount_is_refused_in_a_row_that_omits_a_cell`. A row that equals a correct one has no fix: `decimal_comma_among_row_numbers_is_refused` (xfail). [Entry](bugs/batch-approves-shifted-cells.md). |
 | TOOL2 | `batch` dropped rows and results | fixed | `error_names_the_line_and_the_column`, `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-drops-rows-and-results.md). |
 | TOOL3 | `batch` gave up on rows | fixed | `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-gives-up-on-rows.md). |
 | TOOL4 | `batch` aborted on a closed pipe | fixed | `test_closed_output_pipe_does_not_abort_the_command`. [Entry](bugs/batch-aborts-on-closed-pipe.md). |
@@ -205,7 +205,7 @@ A script checked that each named test is in the source, and that it is marked as
 | KH14 | A removal without deactivation gives 503 | open | `agent_that_installs_a_removal_before_the_replicas_accepts_checks` (xfail). [Entry](bugs/bank-removal-signs-input-invalid.md). |
 | KH15 | An unwritable seen-entry file stops an agent's results | no fix | Without that write, a rollback could give a second result. A sibling now takes over: `test_sibling_delivers_while_the_holders_disk_hangs`. [Entry](bugs/seen-entry-lock-stops-agent.md). |
 | KH16 | A shard's table of holds fills | no fix | Removing a declined claim early would show its verdict to the replicas. `declined_claim_takes_no_space_in_a_table_for_its_time_to_live` (xfail). [Entry](leads-holds.md). |
-| KH17 | A PostgreSQL reload takes over 15 s | open | No new attempt, and no expected failure: it is a benchmark's figure. [Entry](postgresql-mirror.md). |
+| KH17 | A PostgreSQL reload takes over 15 s | open | `bank_contributes_during_a_reload` (xfail). [Entry](bugs/postgresql-reload-makes-bank-missing.md). |
 | KD1 | One slow agent machine degrades the shard | open | See LOAD3. |
 | KD2 | A cold shard beside a slow agent | open | See LOAD3. |
 | KD3 | Checks expire on a starved host | open | `test_admitted_jobs_meet_the_default_timeout_on_a_saturated_host` (xfail). [Entry](bugs/starved-host-misses-deadlines.md). |

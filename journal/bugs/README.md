@@ -227,6 +227,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A pattern with optional zeros overloaded PostgreSQL](optional-zeros-overload-database.md)
 - [A mistyped database URL made the password part of a host name](password-in-host-name.md)
 - [One bad amount refused the whole book](postgresql-bad-amount-refuses-book.md)
+- [A column with a table's qualified name broke the printed SQL](postgresql-column-named-like-table.md)
 - [A damaged index hid a changed loan](postgresql-damaged-index.md)
 - [A database from a template went unnoticed](postgresql-database-created-again.md)
 - [A default argument read the clock](postgresql-default-argument-reads-clock.md)
@@ -243,6 +244,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Pruning stalled the bank's logical replication](postgresql-pruning-stalls-replication.md)
 - [An indexed subquery made the snapshot quadratic](postgresql-quadratic-snapshot.md)
 - [A second installation by a superuser broke every read](postgresql-reinstall-by-superuser.md)
+- [A reload makes a PostgreSQL bank missing](postgresql-reload-makes-bank-missing.md)
+- [psql misread the printed SQL in a LATIN1 database](postgresql-script-encoding.md)
 - [A host's second address was never tried](postgresql-second-address.md)
 - [A serializable default barred every standby](postgresql-serializable-standby.md)
 - [Open sessions logged a replaced column](postgresql-trigger-reads-former-column.md)

@@ -11,3 +11,8 @@ SOURCE16, found by an independent model tester.
 **Test.** `plans::snapshot_does_not_scan_a_table_for_each_loan` counts the rows that the server reads. Seen to fail with the mirror of 28eb9ef9.
 
 **Cost.** A snapshot of such a view does not correct what a damaged index hides.
+
+## Over partitions
+
+Another independent model tester had the same outage with a partitioned table, or a `UNION ALL` view. `EXPLAIN` shows a shared subquery only below the first partition, so the others' costs, which include all of its runs, counted as plain scans.
+In a plan with a subquery, each scan outside one now counts by its rows. The test is `snapshot_of_partitions_does_not_scan_a_table_for_each_loan`. A view with a subquery and a very selective condition can now get indexes that it does not need.

@@ -47,6 +47,25 @@ A summed `UNION` of principal and fees needs means for the fees once ten loans h
 
 - **Fixed.** Beside an outer-joined `UNION` of fees, every loan without a fee took the means of `#0`, and not those stated for its product. That approved mortgages in dollars, and refused a correct book.
   A branch that omits some `UNION`s now defaults to the means of the first whole branch with its other operands. The test is `stated_means_of_a_branch_apply_to_its_loans_without_a_row_in_another_union`.
-- **Open, and not attempted.** If the fallback of a `coalesce` has the same amount as the `UNION`, the branch without the `UNION` wins every tie, and all products share its mean.
-  The expected failure is `wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused`.
-- **Open, without a test.** A correct view is refused if it has `div` by a `UNION`'s count, or a sum of six `UNION`s.
+- **Fixed.** `div` or `mod` by a `UNION`'s count is now guarded like `/`.
+- **A limit.** A sum of six `UNION`s has 729 branches, counting those in which a `UNION` has no rows, and each is a read of the relation. It stays refused, and the error and the manual now state that limit.
+
+## A fallback with the same amounts
+
+That tester also approved a debtor under `coalesce(serviced.balance, loans.last_balance)`, where the second column is a copy of the first.
+
+**Cause.** Every branch returns the same amount for every loan, and so does the relation without the `UNION`. The rule that the latter wins ties took that as evidence that the `UNION` had supplied nothing. The opposite rule had let outside amounts dilute a branch. No rule on these rows can be right, since they are the same whether or not a loan has a row in the `UNION`.
+
+**Fix.** The agent measures it. A *probe* is a branch whose operand has other numbers, and an amount that changes with them counts for that operand. One probe halves them, for `least`, and one adds 1%, for `greatest`. Both keep a zero, so a fee of 0 dilutes no branch.
+A probe exists only if a table can supply the amount without the `UNION`, and runs only if the relation has rows without it.
+
+| Option | Why not (none was built) |
+|---|---|
+| Refuse a fallback column | It is an ordinary view, and two tests have correct ones |
+| Refuse if the tied amounts have ten that are a hundredth of the mean | Every large book has ten small loans |
+| Make the outer join an inner one | It misses a subquery, and drops loans under unrelated joins |
+| Repeat the operand's rows, and count | A scalar subquery fails, and `DISTINCT` hides it |
+
+**Tests.** The former expected failure `wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused`, and `branch_beside_an_equal_fallback_has_its_own_means`, with eight shapes. `union_that_every_loan_needs_is_not_read_with_other_numbers` guards inner joins.
+
+**Cost.** Two more reads of the relation for each operand of an outer-joined `UNION`. A correct view of that kind needs its products' means, and is refused if 1% more overflows a type. Only numeric columns are altered, so an amount that a `UNION` supplies as text or JSON still counts for its equal fallback: no alteration of those is valid for every parser. The expected failure is `wrong_unit_of_text_beside_an_equal_fallback_is_refused`.

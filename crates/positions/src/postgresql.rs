@@ -6,6 +6,7 @@
 mod amount_operands;
 mod barrier;
 mod branch_means;
+mod branch_probes;
 mod branches;
 mod catalog;
 mod catalog_thread;

@@ -263,6 +263,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "TOOL1: a decimal comma has been read as a delimiter")]
+    fn decimal_comma_among_row_numbers_is_refused() {
+        // The last row is also a payment of 4800 with the reference 50.
+        let header = CSV.lines().next().unwrap();
+        let file = format!("{header},reference\nb-1,650000,0,4800,1\nb-2,650000,0,4800,50");
+        parse_requests(file.as_bytes(), None)
+            .expect_err("TOOL1: a decimal comma has been read as a delimiter");
+    }
+
+    #[test]
     fn error_names_the_line_and_the_column() {
         let add_column = |name| CSV.replacen('\n', &format!(",{name}\n"), 1);
         let header = add_column("reference").replace("b-1,650000,0,0\n", "");

@@ -27,6 +27,13 @@ const VALUE_SUBLINK_TYPES: [u32; 2] = [4, 6];
 /// The column number of a `VAR` that is a whole row.
 const WHOLE_ROW: i16 = 0;
 
+/// The output functions of the types that an amount can have.
+const NUMBER_OUTPUT_FUNCTIONS: &str =
+    "int2out int4out int8out numeric_out float4out float8out cash_out";
+
+/// For operands that are not themselves a `UNION`, whether each column is a number from which the value is computed.
+pub type InputColumns = Vec<(Operand, Vec<bool>)>;
+
 /// One combination of operands.
 #[derive(Clone, Default)]
 pub struct Path {
@@ -47,12 +54,16 @@ impl Path {
         })
     }
 
+    /// Returns the operands of the `UNION`s that have rows.
+    pub fn list_kept_operands(&self) -> BTreeSet<Operand> {
+        let is_kept = |operand: &Operand| !self.operands.contains(&operand.get_opposite());
+        self.operands.iter().copied().filter(is_kept).collect()
+    }
+
     /// Returns whether this has an operand of a `UNION` with rows, and `other` has all of those.
     pub fn is_part_of(&self, other: &Self) -> bool {
-        let mut operands = (self.operands.iter())
-            .filter(|operand| !self.operands.contains(&operand.get_opposite()))
-            .peekable();
-        operands.peek().is_some() && operands.all(|operand| other.operands.contains(operand))
+        let operands = self.list_kept_operands();
+        !operands.is_empty() && operands.is_subset(&other.operands)
     }
 
     /// Returns the number of `UNION`s that have no rows.
@@ -63,14 +74,16 @@ impl Path {
 }
 
 /// Returns the paths of the column `number` of a relation, in the order of its text. A value from no `UNION` has one
-/// path without operands.
+/// path without operands. Adds its inputs to `input_columns`.
 pub fn list_column_paths(
     definitions: &Definitions,
     relation_oid: u32,
     number: i16,
+    input_columns: &mut InputColumns,
 ) -> Result<Vec<Path>> {
     Tracer {
         definitions,
+        input_columns,
         target_paths: HashMap::new(),
         recursive_queries: HashSet::new(),
     }
@@ -80,7 +93,7 @@ pub fn list_column_paths(
 pub fn check_branch_count(count: usize) -> Result<()> {
     ensure!(
         count <= MAX_BRANCH_COUNT,
-        "the amounts have too many combinations of branches"
+        "the amounts have over {MAX_BRANCH_COUNT} combinations of branches, counting those in which a UNION has no rows"
     );
     Ok(())
 }
@@ -118,6 +131,7 @@ fn combine_paths(inputs: impl IntoIterator<Item = Result<Vec<Path>>>) -> Result<
 
 struct Tracer<'a> {
     definitions: &'a Definitions,
+    input_columns: &'a mut InputColumns,
     /// Without it, the time is exponential in the depth of views whose expressions read several columns.
     target_paths: HashMap<(*const Node, i16), Vec<Path>>,
     /// The `UNION` of such a query separates its first step from the others, and no kinds of loans.
@@ -203,12 +217,37 @@ impl<'a> Tracer<'a> {
         }
         let mut paths = Vec::new();
         for (side, name) in ["larg", "rarg"].into_iter().enumerate() {
-            for mut path in self.trace_operands(node.get_field(name)?, number, scopes)? {
+            let child = node.get_field(name)?;
+            if child.parse_field("op").ok() != Some(SETOP_UNION) {
+                self.add_input_column(node, side, number)?;
+            }
+            for mut path in self.trace_operands(child, number, scopes)? {
                 path.operands.insert(Operand::new(node, side));
                 paths.push(path);
             }
         }
         Ok(paths)
+    }
+
+    fn add_input_column(&mut self, union: &Node, side: usize, number: i16) -> Result<()> {
+        // The first element marks a list of OIDs.
+        let types = union.get_list("colTypes")?.get(1..).unwrap_or_default();
+        for (index, oid) in types.iter().enumerate() {
+            let data_type = self.definitions.types.get(&oid.text.parse()?);
+            let is_number = data_type.is_some_and(|data_type| {
+                (NUMBER_OUTPUT_FUNCTIONS.split(' ')).any(|name| name == data_type.output_function)
+            });
+            if is_number && index + 1 == number as usize {
+                let (operand, inputs) = (Operand::new(union, side), &mut *self.input_columns);
+                let position = inputs.iter().position(|(other, _)| *other == operand);
+                let position = position.unwrap_or_else(|| {
+                    inputs.push((operand, vec![false; types.len()]));
+                    inputs.len() - 1
+                });
+                inputs[position].1[index] = true;
+            }
+        }
+        Ok(())
     }
 
     fn trace_entry(

@@ -2,7 +2,8 @@
 //!
 //! Invariant: after a snapshot and after each read, each positive amount of the book counts in exactly one mean. That is
 //! the mean of the branch that alone comes closest to the amount, or else that of the amounts which no branch returns.
-//! Among equal branches it is the first with the fewest `UNION`s, so an amount dilutes none that has not supplied it.
+//! Among equal branches it is the first with the fewest `UNION`s, so an amount dilutes none that has not supplied it,
+//! unless a [probe](super::branch_probes) shows that an operand has.
 //! A book whose branches cannot be read is refused.
 
 use std::{
@@ -16,8 +17,8 @@ use futures::future::try_join;
 use tokio_postgres::SimpleQueryRow;
 
 use super::{
-    SourceContext, amount_operands::MAX_BRANCH_COUNT, connection::Connection, layout::Layout,
-    timing::SNAPSHOT_TIMEOUT, units::check_means,
+    SourceContext, amount_operands::MAX_BRANCH_COUNT, branch_probes::Successors,
+    connection::Connection, layout::Layout, timing::SNAPSHOT_TIMEOUT, units::check_means,
 };
 use crate::{Book, LoanKey, config::ExpectedMeans};
 
@@ -35,6 +36,8 @@ struct BranchMean {
     expected_means: ExpectedMeans,
     has_amount: [bool; VALUE_COUNT],
     omitted_union_count: usize,
+    /// Whether the snapshot has a row of it.
+    has_rows: bool,
     sums: Sums,
 }
 
@@ -61,6 +64,8 @@ struct Assignment {
 #[derive(Default)]
 pub struct BranchMeans {
     branches: Vec<BranchMean>,
+    /// Their indexes follow those of `branches`.
+    probes: Vec<Successors>,
     /// For the amounts that no branch returns. Its `sums` are unused. `None` if no branch is checked.
     remainder: Option<BranchMean>,
     assignments: HashMap<LoanKey, [Assignment; VALUE_COUNT]>,
@@ -104,9 +109,11 @@ impl BranchMeans {
             expected_means: get_means(names),
             has_amount,
             omitted_union_count,
+            has_rows: false,
             sums: Sums::default(),
         };
-        let branch_means = Vec::from_iter(branches.iter().map(|branch| {
+        let branch_count = branches.partition_point(|branch| branch.successors.is_empty());
+        let branch_means = Vec::from_iter(branches[..branch_count].iter().map(|branch| {
             let default_name = &branches[branch.default_index].name;
             let names = [
                 &branch.name,
@@ -123,10 +130,21 @@ impl BranchMeans {
         }
         let mut means = Self {
             branches: branch_means,
+            probes: Vec::from_iter(
+                branches[branch_count..]
+                    .iter()
+                    .map(|probe| probe.successors.clone()),
+            ),
             remainder: Some(build_mean(&[relation_name], Default::default(), 0)),
             assignments: HashMap::with_capacity(book.get_statistics().loan_count),
         };
         for (index, branch) in branches.iter().enumerate() {
+            if index >= branch_count
+                && !(branch.list_fallback_indexes().iter())
+                    .any(|&index| means.branches[index].has_rows)
+            {
+                continue;
+            }
             let (statement, advice) = match has_change_log {
                 true => (
                     format!(
@@ -165,6 +183,9 @@ impl BranchMeans {
         (connection.run_statements(&statements, SNAPSHOT_TIMEOUT)).await?;
         let fetch = format!("FETCH {FETCH_ROW_COUNT} FROM bulwark_branch");
         let mut rows = connection.run_statements(&fetch, SNAPSHOT_TIMEOUT).await?;
+        if let Some(branch) = self.branches.get_mut(index) {
+            branch.has_rows = !rows.is_empty();
+        }
         while !rows.is_empty() {
             // The connection sends the next request before these rows are added.
             let add_rows = async {
@@ -198,7 +219,7 @@ impl BranchMeans {
     }
 
     /// Adds a row of a branch, which has `loan_id` and the amounts from the column `offset`. `book` must have the loan as
-    /// the same snapshot of the database sees it.
+    /// the same snapshot of the database sees it. A loan's rows must come in the order of their branches.
     pub fn add_row(
         &mut self,
         branch_index: usize,
@@ -206,38 +227,32 @@ impl BranchMeans {
         offset: usize,
         book: &Book,
     ) {
-        let (Some(branch), Some(loan_id)) = (self.branches.get(branch_index), row.get(offset))
-        else {
+        let Some(key) = row.get(offset).map(LoanKey::new) else {
             return;
         };
-        let (key, has_amount) = (LoanKey::new(loan_id), branch.has_amount);
         let assignments = self.assignments.entry(key).or_default();
         for (index, cents) in book.get_loan_amounts(key).into_iter().enumerate() {
-            let branch_cents = (row.get(offset + 1 + index))
-                .filter(|_| has_amount[index] && cents > 0)
-                .and_then(|cell| cell.parse::<f64>().ok());
-            let Some(ratio) =
-                (branch_cents.map(|amount| amount / cents as f64)).filter(|ratio| *ratio > 0.0)
+            let cell = row.get(offset + 1 + index).filter(|_| cents > 0);
+            let Some(ratio) = cell.and_then(|cell| Some(cell.parse::<f64>().ok()? / cents as f64))
             else {
                 continue;
             };
-            let candidate = Assignment {
-                branch_index: branch_index as u8,
-                similarity: (1.0 + 254.0 * ratio.min(ratio.recip())) as u8,
+            let (branches, current) = (&self.branches, assignments[index]);
+            let candidate = match branch_index.checked_sub(branches.len()) {
+                None => select_closer_branch(branches, current, branch_index, ratio)
+                    .filter(|_| branches[branch_index].has_amount[index]),
+                Some(probe_index) => (self.probes.get(probe_index))
+                    .filter(|_| current.similarity == u8::MAX && ratio != 1.0)
+                    .and_then(|successors| successors[usize::from(current.branch_index)][index])
+                    .map(|branch_index| Assignment {
+                        branch_index,
+                        ..current
+                    }),
             };
-            let assignment = &mut assignments[index];
-            let compute_rank = |assignment: Assignment| {
-                let branch = &self.branches[usize::from(assignment.branch_index)];
-                (
-                    assignment.similarity,
-                    branch.omitted_union_count,
-                    Reverse(assignment.branch_index),
-                )
-            };
-            if compute_rank(candidate) > compute_rank(*assignment) {
-                add_amount(&mut self.branches, *assignment, index, cents, -1);
+            if let Some(candidate) = candidate {
+                add_amount(&mut self.branches, current, index, cents, -1);
                 add_amount(&mut self.branches, candidate, index, cents, 1);
-                *assignment = candidate;
+                assignments[index] = candidate;
             }
         }
     }
@@ -253,6 +268,28 @@ impl BranchMeans {
         }
         (self.remainder.iter()).try_for_each(|remainder| remainder.check_units(remaining_sums))
     }
+}
+
+/// Returns the branch `branch_index`, which has `ratio` times the book's amount, if it is better than `current`.
+fn select_closer_branch(
+    branches: &[BranchMean],
+    current: Assignment,
+    branch_index: usize,
+    ratio: f64,
+) -> Option<Assignment> {
+    let candidate = Assignment {
+        branch_index: branch_index as u8,
+        similarity: (1.0 + 254.0 * ratio.min(ratio.recip())) as u8,
+    };
+    let compute_rank = |assignment: Assignment| {
+        let branch = &branches[usize::from(assignment.branch_index)];
+        (
+            assignment.similarity,
+            branch.omitted_union_count,
+            Reverse(assignment.branch_index),
+        )
+    };
+    (ratio > 0.0 && compute_rank(candidate) > compute_rank(current)).then_some(candidate)
 }
 
 /// Adds `cents` to the column `index` of the assigned branch if `sign` is 1, and subtracts it if `sign` is -1.

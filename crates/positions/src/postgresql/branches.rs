@@ -5,7 +5,8 @@ use anyhow::{Context, Result, ensure};
 use bulwark_sealing::VALUE_COUNT;
 
 use super::{
-    amount_operands::{Path, check_branch_count, list_column_paths},
+    amount_operands::{InputColumns, Path, check_branch_count, list_column_paths},
+    branch_probes::{Probe, Successors, list_probes},
     catalog::{Dependency, ObjectKind, Relation},
     columns::{HOLDER_OFFSET, LoanColumns},
     connection::Connection,
@@ -33,6 +34,8 @@ pub struct Branch {
     pub omitted_union_count: usize,
     /// For each amount, whether this is one of its branches.
     pub has_amount: [bool; VALUE_COUNT],
+    /// Empty unless this is a [`Probe`], which has the names of its operand's first branch. The probes are last.
+    pub successors: Successors,
     /// The views that read an omitted operand, with the text that they have in this branch.
     pub views: Vec<RelationText>,
     /// The planner would not join a subquery with a `WITH` clause by its indexes, so this starts each query.
@@ -53,7 +56,8 @@ impl Branch {
         relation: &Relation,
         columns: &LoanColumns,
     ) -> Result<Result<Vec<Self>>> {
-        let paths = match list_amount_paths(definitions, relation.oid) {
+        let mut input_columns = InputColumns::new();
+        let paths = match list_amount_paths(definitions, relation.oid, &mut input_columns) {
             Ok(paths) if !paths.is_empty() => paths,
             result => return Ok(result.map(|_| Vec::new())),
         };
@@ -65,7 +69,13 @@ impl Branch {
         let rows = (connection.query_rows(EQUALITY_QUERY, &[&columns.loan_id_type])).await?;
         let equality_operator: String = rows[0].try_get(0)?;
         // They only name the branches.
-        let id_paths = list_paths(definitions, relation.oid, &["loan_id"]).unwrap_or_default();
+        let id_paths = list_paths(
+            definitions,
+            relation.oid,
+            &["loan_id"],
+            &mut InputColumns::new(),
+        )
+        .unwrap_or_default();
         let table_names = Vec::from_iter(paths.iter().map(|(path, _)| {
             let id_path = id_paths.iter().find(|other| other.is_compatible(path));
             let oid = id_path.and_then(|path| path.table_oid).or(path.table_oid);
@@ -81,8 +91,11 @@ impl Branch {
         }));
         let cells = (columns.cells[..HOLDER_OFFSET].iter()).map(|cell| format!("{cell}::text"));
         let cells = Vec::from_iter(cells).join(", ");
-        let build_branch = |(index, (path, has_amount)): (usize, (Path, _))| {
-            let (all_views, changed_oids) = (views.omit_opposite_operands(&path.operands))
+        let build_branch = |index: usize, probe: Option<&Probe>| {
+            let (path, has_amount) = &paths[index];
+            let operands = probe.map_or(&path.operands, |probe| &probe.kept_operands);
+            let altered = probe.map(|probe| (probe.operand, &*probe.cells));
+            let (all_views, changed_oids) = (views.omit_opposite_operands(operands, altered))
                 .context("the text of a view does not show the operands of its UNION")?;
             let mut views = list_readers(all_views, changed_oids);
             for query in views.iter_mut().filter_map(|view| view.query.as_mut()) {
@@ -106,7 +119,8 @@ impl Branch {
                 table_name,
                 default_index: default_indexes[index],
                 omitted_union_count: path.count_omitted_unions(),
-                has_amount,
+                has_amount: *has_amount,
+                successors: probe.map_or(Vec::new(), |probe| probe.successors.clone()),
                 views,
                 with_clause,
                 relation_name,
@@ -114,7 +128,16 @@ impl Branch {
                 equality_operator: equality_operator.clone(),
             })
         };
-        Ok(paths.into_iter().enumerate().map(build_branch).collect())
+        let probes = list_probes(&paths, &input_columns);
+        let branches = (0..paths.len()).map(|index| build_branch(index, None));
+        let probes = (probes.iter()).map(|probe| build_branch(probe.branch_index, Some(probe)));
+        Ok(branches.chain(probes).collect())
+    }
+
+    /// Returns the indexes of the branches whose amounts this probe can reassign. It runs only if one of them has a row.
+    pub fn list_fallback_indexes(&self) -> Vec<usize> {
+        let has_successor = |index: &usize| self.successors[*index].iter().any(Option::is_some);
+        (0..self.successors.len()).filter(has_successor).collect()
     }
 
     /// Returns a query for the `loan_id` and the amounts of every row.
@@ -148,12 +171,17 @@ impl Branch {
 }
 
 /// Returns the paths of the relation's column that has one of `names`.
-fn list_paths(definitions: &Definitions, relation_oid: u32, names: &[&str]) -> Result<Vec<Path>> {
+fn list_paths(
+    definitions: &Definitions,
+    relation_oid: u32,
+    names: &[&str],
+    input_columns: &mut InputColumns,
+) -> Result<Vec<Path>> {
     // A virtual column of a table is not listed.
     let column = (definitions.columns.iter())
         .find(|column| column.relation_oid == relation_oid && names.contains(&&*column.name));
     column.map_or(Ok(Vec::new()), |column| {
-        list_column_paths(definitions, relation_oid, column.number)
+        list_column_paths(definitions, relation_oid, column.number, input_columns)
     })
 }
 
@@ -161,16 +189,18 @@ fn list_paths(definitions: &Definitions, relation_oid: u32, names: &[&str]) -> R
 fn list_amount_paths(
     definitions: &Definitions,
     relation_oid: u32,
+    input_columns: &mut InputColumns,
 ) -> Result<Vec<(Path, [bool; VALUE_COUNT])>> {
     let mut paths = Vec::<(Path, [bool; VALUE_COUNT])>::new();
     for (amount_index, name) in AMOUNT_COLUMNS.into_iter().enumerate() {
         let names = [name, &name.replace("_cents", "_dollars")];
-        for path in list_paths(definitions, relation_oid, &names)? {
+        for path in list_paths(definitions, relation_oid, &names, input_columns)? {
             let index = (paths.iter()).position(|(other, _)| other.operands == path.operands);
             let index = index.unwrap_or_else(|| {
-                paths.push((path, Default::default()));
+                paths.push((path.clone(), Default::default()));
                 paths.len() - 1
             });
+            paths[index].0.table_oid = paths[index].0.table_oid.or(path.table_oid);
             paths[index].1[amount_index] = true;
         }
     }

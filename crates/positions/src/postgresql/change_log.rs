@@ -294,10 +294,19 @@ impl<'a> ChangeLog<'a> {
                     )
                 }),
             ];
+            let condition = match &branch.list_fallback_indexes()[..] {
+                [] => String::new(),
+                indexes => format!(" AND found_indexes && ARRAY{indexes:?}"),
+            };
             for (strategy, query) in queries.into_iter().flatten() {
                 reads += &format!(
-                    "\n    IF $2 = {} THEN RETURN QUERY SELECT {index}, * FROM ({query}) AS branch_rows; END IF;",
+                    "\n    IF $2 = {}{condition} THEN RETURN QUERY SELECT {index}, * FROM ({query}) AS branch_rows; END IF;",
                     strategy as u8
+                );
+            }
+            if branch.successors.is_empty() && branch.omitted_union_count > 0 {
+                reads += &format!(
+                    "\n    IF FOUND THEN found_indexes := found_indexes || {index}; END IF;"
                 );
             }
         }

@@ -77,21 +77,32 @@ impl UnionViews {
     }
 
     /// Returns all views with an empty operand opposite each of `operands`, and the OIDs of those that have changed.
+    /// `altered` has one of `operands`, and a select list for it over the columns `c0`, `c1` and so on.
     pub fn omit_opposite_operands(
         &self,
         operands: &BTreeSet<Operand>,
+        altered: Option<(Operand, &[String])>,
     ) -> Option<(Vec<RelationText>, BTreeSet<u32>)> {
-        let mut ranges = (operands.iter())
-            .map(|operand| self.opposite_ranges.get(operand).cloned())
+        let mut ranges = (operands.iter().map(|operand| (*operand, None)))
+            .chain(altered.map(|(operand, cells)| (operand.get_opposite(), Some(cells))))
+            .map(|(operand, cells)| Some((self.opposite_ranges.get(&operand)?.clone(), cells)))
             .collect::<Option<Vec<_>>>()?;
-        ranges.sort_by_key(|(_, range)| Reverse(range.start));
+        ranges.sort_by_key(|((_, range), _)| Reverse(range.start));
         let (mut views, mut changed_oids) = (self.views.clone(), BTreeSet::new());
-        for (index, range) in ranges {
+        for ((index, range), cells) in ranges {
             // The empty operand still determines the names and the types of the columns.
             let query = views[index].query.as_mut()?;
             let operand = query.get(range.clone())?;
-            let operand = format!(" SELECT * FROM ({operand}) AS omitted WHERE false ");
-            query.replace_range(range, &operand);
+            let mut text = format!(" SELECT * FROM ({operand}) AS omitted WHERE false ");
+            if let Some(cells) = cells {
+                let names = Vec::from_iter((0..cells.len()).map(|index| format!("c{index}")));
+                text = format!(
+                    " ({text} UNION ALL SELECT {} FROM ({operand}) AS altered ({})) ",
+                    cells.join(", "),
+                    names.join(", ")
+                );
+            }
+            query.replace_range(range, &text);
             changed_oids.insert(views[index].oid);
         }
         Some((views, changed_oids))
@@ -101,23 +112,30 @@ impl UnionViews {
 /// Makes a division by zero NULL in the result of `pg_get_viewdef`, which has each operation in parentheses. A count or a
 /// sum can be zero only because an operand is empty.
 pub fn guard_divisions(text: &str) -> String {
-    let (mut guarded, mut end, mut is_divisor) = (String::new(), 0, vec![false]);
+    let (mut guarded, mut end, mut previous) = (String::new(), 0, "");
+    // For each open parenthesis, whether it has the arguments of `div` or `mod`, and whether a divisor has begun.
+    let mut levels = vec![(false, false)];
     for token in TOKEN.find_iter(text) {
         let separator = &text[end..token.start()];
         guarded += separator;
-        if let (Some("/" | "%"), Some(last)) =
-            (separator.split_whitespace().last(), is_divisor.last_mut())
+        let operator = separator.split_whitespace().last();
+        if let Some((is_call, has_divisor)) = levels.last_mut()
+            && (matches!(operator, Some("/" | "%"))
+                || (*is_call && operator == Some(",") && !*has_divisor))
         {
             guarded += "NULLIF(";
-            *last = true;
+            *has_divisor = true;
         }
         match token.as_str() {
-            "(" => is_divisor.push(false),
-            ")" if is_divisor.pop() == Some(true) => guarded += ", '0')",
+            "(" => levels.push((
+                separator.is_empty() && matches!(previous, "div" | "mod"),
+                false,
+            )),
+            ")" if levels.pop().is_some_and(|(_, has_divisor)| has_divisor) => guarded += ", '0')",
             _ => {}
         }
         guarded += token.as_str();
-        end = token.end();
+        (end, previous) = (token.end(), token.as_str());
     }
     guarded + &text[end..]
 }
@@ -203,6 +221,14 @@ mod tests {
         assert_eq!(
             guard_divisions("((a[1] / (b % 2)) /\n CASE WHEN (c = ' / ') THEN 1 END) + 1"),
             "((a[1] / NULLIF((b % NULLIF(2, '0')), '0')) /\n NULLIF(CASE WHEN (c = ' / ') THEN 1 END, '0')) + 1"
+        );
+    }
+
+    #[test]
+    fn second_argument_of_div_and_mod_is_guarded() {
+        assert_eq!(
+            guard_divisions("round(div(mod(a, b), (c)::numeric), 2)"),
+            "round(div(mod(a, NULLIF(b, '0')), NULLIF((c)::numeric, '0')), 2)"
         );
     }
 

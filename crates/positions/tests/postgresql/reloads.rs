@@ -164,6 +164,27 @@ fn snapshot_that_waits_for_a_truncated_partition_has_its_rows() {
 }
 
 #[test]
+#[should_panic(expected = "KH17: the bank is missing during a reload")]
+fn bank_contributes_during_a_reload() {
+    let server = Server::start();
+    // Only a snapshot reads the table of a control relation that is compared at snapshots only.
+    server.run_sql(&format!(
+        "CREATE TABLE general_ledger AS TABLE loans; DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS {}",
+        format_totals("general_ledger")
+    ));
+    let source = server.install_and_follow("compare_totals_at_snapshots_only = true");
+    source.assert_balance(DEBTOR, DEBT);
+    let lock = server.begin_transaction("LOCK general_ledger");
+    server.run_sql("VACUUM FULL loans");
+    server.wait_for_blocked_agent();
+    let balance_during_reload = source.read_balance(DEBTOR);
+    lock.commit();
+    source.assert_balance(DEBTOR, DEBT);
+    let balance = balance_during_reload.expect("KH17: the bank is missing during a reload");
+    assert_eq!(balance, DEBT);
+}
+
+#[test]
 fn read_that_waits_for_a_truncated_table_deletes_no_loan() {
     let server = Server::start();
     server.run_sql(&format!(

@@ -291,6 +291,13 @@ fn union_whose_branches_cannot_be_read_separately_is_refused() {
             "the function public.get_balance, which reads a UNION",
         ),
         (
+            &format!(
+                "(SELECT id, borrower, payment, balance{} AS balance FROM loans) l",
+                " + (SELECT 0 UNION SELECT 0)".repeat(6)
+            ),
+            "over 256 combinations of branches",
+        ),
+        (
             "list_loans()",
             "the function public.list_loans, which reads a UNION",
         ),
@@ -439,6 +446,7 @@ fn union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit() {
         "balance, payment FROM (TABLE united EXCEPT TABLE cards) AS loans".into(),
         "balance, payment FROM (WITH RECURSIVE r AS (TABLE united UNION TABLE r) TABLE r) AS loans".into(),
         "balance / (SELECT count(balance) FROM united WHERE id = loans.id) * (SELECT balance FROM united WHERE id = loans.id) / 400000, payment FROM loans".into(),
+        "div(balance, (SELECT count(balance) FROM united WHERE id = loans.id)) * (SELECT balance FROM united WHERE id = loans.id) / 400000, payment FROM loans".into(),
         // Draws and repayments.
         "sum(u.balance), loans.payment FROM loans JOIN (TABLE united UNION ALL SELECT id, '', -100, 0 FROM loans) u USING (id) GROUP BY id, 2, 4".into(),
     ] {
@@ -502,7 +510,6 @@ fn stated_means_of_a_branch_apply_to_its_loans_without_a_row_in_another_union() 
 }
 
 #[test]
-#[should_panic(expected = "may have another unit")]
 fn wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused() {
     let server = start_united_server(100);
     let rows = "(SELECT id, loans.borrower, coalesce(u.balance, loans.balance) AS balance, loans.payment
@@ -514,6 +521,94 @@ fn wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused() {
         "{ADD_CARDS}; UPDATE loans SET balance = 4000 WHERE id <= 10"
     ));
     source.assert_refused("may have another unit");
+}
+
+#[test]
+fn branch_beside_an_equal_fallback_has_its_own_means() {
+    let server = start_united_server(100);
+    // The loans up to 10 are cards, and those up to 50 have no row in the UNION.
+    server.run_sql(&format!(
+        "{ADD_CARDS}; UPDATE loans SET balance = 4000 WHERE id <= 10;
+         CREATE TABLE fees AS SELECT id, 0 AS fee FROM loans; CREATE INDEX ON fees (id);
+         CREATE VIEW united AS TABLE cards UNION ALL SELECT * FROM loans WHERE id > 50"
+    ));
+    let join = "loans LEFT JOIN united u USING (id)";
+    for (balance, from, name) in [
+        ("coalesce(u.balance, loans.balance)", join, "loans#1"),
+        (
+            "CASE WHEN u.balance > 0 THEN u.balance ELSE loans.balance END",
+            join,
+            "loans#1",
+        ),
+        ("least(u.balance, loans.balance)", join, "loans#1"),
+        ("greatest(u.balance, loans.balance)", join, "loans#1"),
+        (
+            "coalesce(u.balance::money, loans.balance::money)::numeric",
+            join,
+            "loans#1",
+        ),
+        (
+            "coalesce((SELECT sum(balance) FROM united WHERE id = loans.id), balance)",
+            "loans",
+            "loans#1",
+        ),
+        (
+            "coalesce(u.balance, loans.balance)",
+            "loans FULL JOIN united u USING (id)",
+            "loans#1",
+        ),
+        (
+            "coalesce(u.balance, loans.balance) + coalesce(fee, 0)",
+            &format!(
+                "{join} LEFT JOIN (TABLE fees UNION SELECT * FROM fees WHERE id < 0) f USING (id)"
+            ),
+            "loans#1",
+        ),
+    ] {
+        let rows = format!(
+            "(SELECT id, loans.borrower, {balance} AS balance, loans.payment FROM {from}) l"
+        );
+        server.run_sql(&define_views(&rows));
+        server.install_change_log(MEANS).unwrap();
+        for mode in [FOLLOW, SNAPSHOTS] {
+            let error = server
+                .check_database(&format!("{mode}{MEANS}"))
+                .expect_err(&rows);
+            assert_contains(&error, "may have another unit");
+            let settings = format!("{mode}{MEANS}{}", CARD_MEANS.replace("cards", name));
+            server.check_database(&settings).expect(&rows);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: a fallback has hidden a wrong unit")]
+fn wrong_unit_of_text_beside_an_equal_fallback_is_refused() {
+    let statements = format!("{ADD_CARDS}; UPDATE loans SET balance = 4000 WHERE id <= 10");
+    let rows = "SELECT id, borrower, coalesce(amount::bigint, balance) AS balance, payment FROM loans LEFT JOIN (
+        SELECT id, balance::text AS amount FROM cards UNION ALL SELECT id, balance::text FROM loans WHERE id > 50) u USING (id)";
+    let error =
+        check_rows(&statements, rows).expect_err("SOURCE11: a fallback has hidden a wrong unit");
+    assert_contains(&error, "may have another unit");
+}
+
+#[test]
+fn union_that_every_loan_needs_is_not_read_with_other_numbers() {
+    let server = start_united_server(100);
+    let rows = "(SELECT id, borrower, least(balance, cap) AS balance, payment FROM loans
+        JOIN (SELECT id, 2147483647 AS cap FROM loans UNION ALL SELECT id, 1 FROM cards) caps USING (id)) l";
+    server.run_sql(&format!(
+        "{} ALTER ROLE bulwark SET log_statement = 'all'",
+        define_views(rows)
+    ));
+    let source = server.install_and_follow(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    let snapshot_count = count_snapshots(&server);
+    server.run_sql(&format!(
+        "INSERT INTO loans VALUES (101, '{APPLICANT}', 400000, 4000)"
+    ));
+    source.assert_balance(APPLICANT, 400_000);
+    assert_eq!(count_snapshots(&server), snapshot_count);
 }
 
 #[test]

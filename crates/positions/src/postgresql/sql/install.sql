@@ -206,6 +206,8 @@ CREATE OR REPLACE FUNCTION {schema}.read_branches(text[], int)
 RETURNS TABLE (branch_index int, branch_loan text, amount_1 text, amount_2 text, amount_3 text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $bulwark$
 #variable_conflict use_column
+DECLARE
+    found_indexes int[] := '{}';
 BEGIN{branch_reads}
 END $bulwark$;
 
