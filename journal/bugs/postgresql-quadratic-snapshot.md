@@ -12,7 +12,15 @@ SOURCE16, found by an independent model tester.
 
 **Cost.** A snapshot of such a view does not correct what a damaged index hides.
 
-## Over partitions
+## Two wrong estimates
 
-Another independent model tester had the same outage with a partitioned table, or a `UNION ALL` view. `EXPLAIN` shows a shared subquery only below the first partition, so the others' costs, which include all of its runs, counted as plain scans.
-In a plan with a subquery, each scan outside one now counts by its rows. The test is `snapshot_of_partitions_does_not_scan_a_table_for_each_loan`. A view with a subquery and a very selective condition can now get indexes that it does not need.
+Another independent model tester had the same outage twice.
+
+- Over a partitioned table or a `UNION ALL` view, `EXPLAIN` shows a shared subquery only below the first partition. The others' costs, which include all of its runs, counted as plain scans.
+- Under two conditions on expressions, the planner expected 5 of 200,000 loans, and so five runs of the subquery.
+
+**Fix.** The plan's shape decides: indexes are on if a table is read in a subquery that is not hashed, or on the inner side of a nested loop over a large table. The costs remain for a loop over a materialized table.
+
+**Tests.** `snapshot_of_partitions_does_not_scan_a_table_for_each_loan` and `snapshot_of_underestimated_loans_does_not_scan_a_table_for_each`.
+
+**Cost.** The planner may now use indexes for any view with a correlated subquery, also of a small table.

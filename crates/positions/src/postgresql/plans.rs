@@ -13,6 +13,8 @@ use super::{
 const MAX_LINEAR_COST_RATIO: f64 = 50.0;
 /// The default of `cpu_tuple_cost`, and as much for the row's share of a page.
 const ROW_COST: f64 = 0.02;
+/// Above the planner's estimate for a table that has never been analyzed, such as one row of settings.
+const MAX_SMALL_TABLE_COST: f64 = 50.0;
 
 /// A node of the output of `EXPLAIN`.
 #[derive(Deserialize)]
@@ -23,8 +25,14 @@ pub struct Plan {
     row_count: f64,
     #[serde(rename = "Relation Name")]
     relation_name: Option<String>,
+    #[serde(rename = "Node Type")]
+    node_type: String,
     #[serde(rename = "Parent Relationship", default)]
     parent_relationship: String,
+    #[serde(rename = "Subplan Name", default)]
+    subplan_name: String,
+    #[serde(rename = "Filter", default)]
+    filter: String,
     #[serde(rename = "Plans", default)]
     children: Vec<Plan>,
 }
@@ -36,26 +44,38 @@ struct Explanation {
 }
 
 impl Plan {
-    fn is_subquery(&self) -> bool {
-        self.parent_relationship == "SubPlan"
+    fn reads_table(&self) -> bool {
+        self.relation_name.is_some() || self.children.iter().any(Self::reads_table)
     }
 
-    fn has_subquery(&self) -> bool {
-        self.is_subquery() || self.children.iter().any(Self::has_subquery)
+    /// Returns whether a table is read again for each row of a subquery's caller, or of a large table. It uses no
+    /// estimate of the rows that pass a condition, since that can be 5 for a whole book.
+    fn repeats_scan(&self) -> bool {
+        let has_large_outer = (self.children.iter()).any(|child| {
+            child.parent_relationship == "Outer" && child.total_cost > MAX_SMALL_TABLE_COST
+        });
+        self.children.iter().any(|child| {
+            let is_repeated = match &*child.parent_relationship {
+                "SubPlan" => !(self.filter).contains(&format!("hashed {})", child.subplan_name)),
+                "Inner" => {
+                    self.node_type == "Nested Loop"
+                        && child.node_type != "Materialize"
+                        && has_large_outer
+                }
+                _ => false,
+            };
+            (is_repeated && child.reads_table()) || child.repeats_scan()
+        })
     }
 
-    /// Returns the cost of running each scan once. That of a scan includes every run of its subqueries, and a subquery
-    /// that several scans share is shown only below the first. So with `may_run_subquery`, a scan counts by its rows.
-    fn sum_scan_costs(&self, may_run_subquery: bool) -> f64 {
-        let may_run_subquery = may_run_subquery && !self.is_subquery();
+    /// Returns the cost of running each scan once. That of a scan with a subquery includes every run of the subquery.
+    fn sum_scan_costs(&self) -> f64 {
         let own_cost = match (&self.children[..], &self.relation_name) {
-            ([], _) if !may_run_subquery => self.total_cost,
-            ([], _) | (_, Some(_)) => self.row_count * ROW_COST,
+            ([], _) => self.total_cost,
+            (_, Some(_)) => self.row_count * ROW_COST,
             (_, None) => 0.0,
         };
-        let child_costs =
-            (self.children.iter()).map(|child| child.sum_scan_costs(may_run_subquery));
-        own_cost + child_costs.sum::<f64>()
+        own_cost + self.children.iter().map(Self::sum_scan_costs).sum::<f64>()
     }
 }
 
@@ -85,7 +105,7 @@ pub async fn configure_scans(
     let objects = Vec::from_iter(dependencies.iter().filter(|object| !object.is_copied));
     // A plan does not show the queries in a function.
     if plan.is_some_and(|plan| {
-        plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs(plan.has_subquery())
+        plan.repeats_scan() || plan.total_cost > MAX_LINEAR_COST_RATIO * plan.sum_scan_costs()
     }) || (objects.iter())
         .any(|object| object.has_query || object.kind == ObjectKind::OpaqueFunction)
     {

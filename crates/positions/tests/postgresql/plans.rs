@@ -62,6 +62,24 @@ fn snapshot_of_partitions_does_not_scan_a_table_for_each_loan() {
 }
 
 #[test]
+fn snapshot_of_underestimated_loans_does_not_scan_a_table_for_each() {
+    let condition = "upper(borrower) = borrower AND coalesce(payment, 0) * 0 = 0";
+    for rows in [
+        "(SELECT amount FROM entries WHERE loan = id) AS balance FROM loans",
+        "amount AS balance FROM loans, LATERAL (SELECT amount FROM entries WHERE loan = id LIMIT 1) e",
+        "amount AS balance FROM loans JOIN entries ON loan = id",
+    ] {
+        let server = start_server(&format!(
+            "(SELECT id, borrower, payment, {rows} WHERE {condition}) l"
+        ));
+        let source = server.open_source(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        let row_count = count_read_entries(&server, source);
+        assert!(row_count < 20 * LOAN_COUNT, "{rows}: {row_count}");
+    }
+}
+
+#[test]
 fn column_with_the_qualified_name_of_a_table_is_not_replaced() {
     let server = Server::start();
     server.run_sql(&format!(
