@@ -78,15 +78,11 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Query budgets and the audit log
 
-- [Moderate load doubled a slow bank's disk delay](large-journal-frame-needs-second-sync.md)
+- [KS3 and KO5: a job's attempts cost units beyond the budget](attempts-exceed-budget.md)
 - [LEAK12: after the audit files are removed, the rest of the day has no audit lines](audit-lines-lost-after-removal.md)
 - [After a backward clock step, retention deletes the open audit file](audit-retention-deletes-open-file.md)
 - [LEAK26: an audit search misses checks under another punctuation](audit-search-misses-punctuation.md)
 - [The baseline had unkeyed hashes of borrowers (BUDGET5)](baseline-has-unkeyed-hashes.md)
-- [KS3 and KO5: a job's attempts cost units beyond the budget](attempts-exceed-budget.md)
-- [KH5 and KD20: an agent that may lack charges refuses unused budgets](lost-charges-refuse-unused-budgets.md)
-- [A refund request links one borrower's jobs](refund-request-links-jobs.md)
-- [A persistent error of the index added a segment at each retry](index-error-adds-segments.md)
 - [A rebuild of the budget store restored or lost budget, and blocked the agent](budget-rebuild-miscounts.md)
 - [LEAK20: replacing a damaged budget store restores every budget](budget-store-deletion-restores-budgets.md)
 - [A changed budget key voided a fence](changed-budget-key-voids-fence.md)
@@ -100,16 +96,21 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [BUDGET7: the audit export omits whole segments, and exits with 0](export-omits-segments.md)
 - [An agent that refused every contribution was ready](failed-budget-store-looks-healthy.md)
 - [LEAK11: changing the ID format restores query budgets](format-change-resets-budgets.md)
+- [A persistent error of the index added a segment at each retry](index-error-adds-segments.md)
+- [Moderate load doubled a slow bank's disk delay](large-journal-frame-needs-second-sync.md)
 - [BUDGET4: late retries of refused checks double the burst](late-retries-double-the-burst.md)
+- [KH5 and KD20: an agent that may lack charges refuses unused budgets](lost-charges-refuse-unused-budgets.md)
 - [KL7: the export names no gap after the loss or restore of `data/`](lost-directory-hides-audit-gap.md)
 - [CLIENT18: with several agents, one job can cost two units of budget](one-job-costs-two-units.md)
 - [LEAK18: one unit of budget could buy two verdicts](one-unit-buys-two-verdicts.md)
 - [A rebuild while the wall clock is ahead restores budgets](rebuild-during-clock-step-restores-budgets.md)
 - [BUDGET3: a rebuilt index or deleted journal files restore queries](rebuilt-journal-restores-queries.md)
+- [A refund request links one borrower's jobs](refund-request-links-jobs.md)
 - [LEAK18: a refunded job can yield a verdict (open)](refunded-job-yields-verdict.md)
 - [BUDGET6: the time of a free refusal shows a customer with many loans](refusal-time-shows-loans.md)
 - [Declaring a format lost the budget of an ID with required zeros](required-zeros-lose-budget.md)
 - [A recovery from a backup that precedes a bank's second agent restores queries](restore-forgets-added-agent.md)
+- [A restore refunded the budget of jobs that had given verdicts](restore-refunds-used-units.md)
 - [A retirement makes an intact journal report a gap](retirement-reports-false-audit-gap.md)
 - [A retry holds a budget unit at a contributor that still runs b509b2b](retry-costs-budget-at-released-contributor.md)
 - [A change of templates restored or doubled budgets (BUDGET2)](template-change-restores-budgets.md)
@@ -431,6 +432,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [LOSS25: empty replicas waited for a retired policy](empty-replica-awaits-retired-policy.md)
 - [`activate-policy --status` refused the first version of a policy for ever](first-policy-version-cannot-be-activated.md)
 - [LEDGER17: a forced removal lost the shard's group keys](forced-removal-loses-group-keys.md)
+- [A heir refused all checks after it had imported a shard whose time led](heir-refuses-checks-after-import-with-lead.md)
 - [DEPLOY9: an interrupted authority command could be neither repeated nor installed](interrupted-authority-command.md)
 - [Adding several banks refused every check](joining-banks-refuse-all-checks.md)
 - [A recovery that lost the move of a retained job also lost the job's index rows](lost-move-removes-index.md)

@@ -12,4 +12,4 @@ within its deadline, and is saved with the same job ID, which gets another signe
 **Test.** `only_announced_jobs_are_lost_and_no_key_or_job_has_two_results` failed without the fix, but only with this commit's timing. 
 `lost_job_is_admitted_again_only_with_votes_for_the_new_recovery_id` sent the lost request again, and required that it be saved, which was this bug. It now requires the rejection, and has its former assertion for a request with a later deadline.
 
-**Cost.** Such a shard can also answer 503 to checks that are in flight when it imports a removed shard, or that are older than its retention.
+**Cost.** Such a shard can also answer 503 to checks that are older than its retention.

@@ -175,7 +175,7 @@ impl Host for Agent {
             self.shards
                 .get_holder(shard)?
                 .ledger
-                .get_history_bounds()
+                .get_history_bounds(shard)
                 .await
         };
         call.await.map_err(|error| self.log_ledger_error(error))

@@ -347,8 +347,8 @@ impl Ledger {
         expect_variant!(self.fail_if_down(response).await?, CheckTiming)
     }
 
-    pub async fn get_history_bounds(&self) -> Result<HistoryBounds, LedgerError> {
-        let response = self.send_request(BankRequest::GetHistoryBounds, BUDGET_TIMEOUT);
+    pub async fn get_history_bounds(&self, origin: ShardId) -> Result<HistoryBounds, LedgerError> {
+        let response = self.send_request(BankRequest::GetHistoryBounds(origin), BUDGET_TIMEOUT);
         expect_variant!(self.fail_if_down(response).await?, HistoryBounds)
     }
 

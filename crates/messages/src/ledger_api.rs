@@ -223,8 +223,9 @@ pub enum BankRequest {
     Redeliver(JobId),
     /// Reads the bank's fee totals, linearizably. Answered with `Account`.
     GetAccount,
-    /// Reads how far back the absence of a job is proof, linearizably. Answered with `HistoryBounds`.
-    GetHistoryBounds,
+    /// Reads how far back the absence of a job of this shard, which can be an imported one, is proof, linearizably.
+    /// Answered with `HistoryBounds`.
+    GetHistoryBounds(ShardId),
     /// Applies a write to the register of the caller's bank, if there is one and it is not outdated.
     /// Answered with `SiblingRegister`, linearizably.
     SwapSiblingRegister(Option<SiblingWrite>),
@@ -352,6 +353,8 @@ pub struct ContributionSpan {
     pub attempt: u8,
     /// Set if all those rows had one `request_digest`. Another request can have the same key and deadline.
     pub request_tag: Option<RequestTag>,
+    /// That of their batches, unless an earlier release has charged them.
+    pub recovery_id: Option<u64>,
 }
 
 /// The start of a `request_digest`. A collision only withholds a refund.

@@ -272,6 +272,53 @@ async fn two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other() {
     assert!(references.len() <= 1, "repeated callbacks: {references:?}");
 }
 
+/// See `journal/bugs/rejected-callback-doubles-others.md`.
+#[tokio::test]
+#[should_panic(expected = "KO3: the slow callback has repeated")]
+async fn slow_callback_beside_a_rejected_one_does_not_repeat() {
+    const RESPONSE_DELAY: Duration = Duration::from_secs(8);
+    let workspace = Workspace::acquire().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_small_options();
+    options.agents_per_bank = 2;
+    options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
+    let bodies = Arc::new(Mutex::new(Vec::new()));
+    let recorded_bodies = bodies.clone();
+    let answer_request = async move |body: String| {
+        let is_rejected = body.contains("rejected job");
+        recorded_bodies.lock().unwrap().push(body);
+        if is_rejected {
+            return StatusCode::BAD_REQUEST;
+        }
+        tokio::time::sleep(RESPONSE_DELAY).await;
+        StatusCode::OK
+    };
+    let router = Router::new().route("/", post(answer_request));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let count_requests = |reference: &str| {
+        let bodies = bodies.lock().unwrap();
+        (bodies.iter().filter(|body| body.contains(reference))).count()
+    };
+    for (reference, numbers, expected_count) in [("rejected job", 0..6, 60), ("slow job", 6..9, 3)]
+    {
+        for number in numbers {
+            let borrower = format!("b-{number}");
+            let mut request = build_request(&borrower);
+            request["reference"] = reference.into();
+            desk.run_check(&borrower, &request).await;
+        }
+        let has_requests = async || count_requests(reference) >= expected_count;
+        wait_until("the callbacks arrive", has_requests).await;
+    }
+    tokio::time::sleep(RESPONSE_DELAY).await;
+    assert!(
+        count_requests("slow job") == 3,
+        "KO3: the slow callback has repeated"
+    );
+}
+
 /// See `journal/bugs/sigterm-repeats-callbacks.md`.
 #[tokio::test]
 #[should_panic(expected = "KO3: the callback has repeated")]

@@ -102,6 +102,7 @@ impl Charge {
             since: self.since.add_ms(first_ms),
             last_deadline: self.since.add_ms(last_ms),
             attempt: self.attempt,
+            recovery_id: self.recovery_id,
             request_tag: match self.state {
                 ChargeState::Refundable(tag) => tag,
                 _ => None,

@@ -319,6 +319,7 @@ define_stored_types! {
     struct OpenImport = state::imports::OpenImport { source: u16, cursor: ExportCursor, offset: u64 };
     struct Imports = state::imports::Imports {
         histories: Vec<(u64, ImportedHistory)>, last_base: u64, open_import: Option<OpenImport>, group_keys: Vec<(u16, [u8; 32])>,
+        complete_since: u64,
     };
     enum PageContent = state::imports::PageContent {
         Start { histories: Vec<(u64, ImportedHistory)>, group_keys: Vec<(u16, [u8; 32])>, complete_since: u64, max_timeout_ms: u64 },

@@ -109,8 +109,8 @@ impl Ledger {
                     .slow_rows
                     .find_timing(JobKey { bank, job_id }),
             ),
-            BankRequest::GetHistoryBounds => {
-                BankResponse::HistoryBounds(self.read_history_bounds().await?)
+            BankRequest::GetHistoryBounds(origin) => {
+                BankResponse::HistoryBounds(self.read_history_bounds(origin).await?)
             }
             BankRequest::CheckContributions { submitter, spans } => BankResponse::ContributionUses(
                 self.check_contributions(bank, submitter, &spans).await?,

@@ -1,12 +1,13 @@
 //! What a contributor may learn for its query budget: whether a contribution can have been evaluated.
 //!
-//! A job's absence shows that only from `complete_since` on, which retention and recoveries raise.
+//! A job's absence shows that only from `complete_since` on, which retention and recoveries raise, and only under
+//! the recovery ID of the contribution.
 
 use bulwark_messages::ledger_api::{
     ContributionSpan, ContributionUse, HistoryBounds, JobRecord, MAX_CONTRIBUTION_SPAN_COUNT,
     ShardSummary,
 };
-use bulwark_types::ids::BankId;
+use bulwark_types::ids::{BankId, ShardId};
 
 use super::{
     Ledger, RequestError,
@@ -25,11 +26,15 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) async fn read_history_bounds(&self) -> Result<HistoryBounds, RequestError> {
+    pub(super) async fn read_history_bounds(
+        &self,
+        origin: ShardId,
+    ) -> Result<HistoryBounds, RequestError> {
         self.wait_for_current_history().await?;
         let retention_seconds = self.get_settings().retention_seconds;
         Ok(HistoryBounds {
-            complete_since: self.shared.core.lock().state.complete_since,
+            complete_since: (self.shared.core.lock().state)
+                .get_complete_since(origin != self.shard),
             retention_ms: retention_seconds.map(|seconds| seconds.saturating_mul(1000)),
         })
     }
@@ -112,7 +117,15 @@ impl Ledger {
             _ => ContributionUse::Unused,
         };
         // Read after the lookup, since the job may have been pruned during it.
-        let is_complete = self.shared.core.lock().state.complete_since <= span.since;
+        let origin = (self.get_view)().topology.get_job_shard(job_id);
+        let (state, is_imported) = (&self.shared.core.lock().state, origin != self.shard);
+        let recovery_id = match is_imported {
+            true => state.find_import(origin).map(|(_, id)| id),
+            false => Some(state.get_recovery_id()),
+        };
+        // A lost job's time can follow that of its recovery, if the clocks have stepped.
+        let is_complete = state.get_complete_since(is_imported) <= span.since
+            && span.recovery_id.is_none_or(|id| Some(id) == recovery_id);
         Ok(match is_complete {
             true => usage,
             false => ContributionUse::PossiblyUsed,

@@ -110,7 +110,7 @@ impl LedgerState {
         PageContent::Start {
             histories: histories.map(build_history).collect(),
             group_keys: self.list_all_group_keys().collect(),
-            complete_since: self.complete_since,
+            complete_since: self.get_complete_since(true),
             max_timeout_ms: self.max_timeout_ms,
         }
     }

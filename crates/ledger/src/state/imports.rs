@@ -54,6 +54,8 @@ pub(crate) struct Imports {
     pub last_base: u64,
     pub open_import: Option<OpenImport>,
     pub group_keys: BTreeMap<GroupId, PublicKey>,
+    /// Like [`LedgerState::complete_since`], for the imported jobs. It is a time of their shards, which can lead this one's.
+    pub complete_since: Timestamp,
 }
 
 /// One step of the import of a sealed shard.
@@ -198,6 +200,22 @@ impl LedgerState {
             .then(|| open_import.map_or_else(ExportCursor::default, |import| import.cursor))
     }
 
+    /// Returns the admission time from which no job has been removed, of this shard's own or, with `is_imported`, of all.
+    pub fn get_complete_since(&self, is_imported: bool) -> Timestamp {
+        match is_imported {
+            true => self.complete_since.max(self.imports.complete_since),
+            false => self.complete_since,
+        }
+    }
+
+    fn raise_imported_bound(&mut self, complete_since: Timestamp) {
+        let bound = match self.parameters.version >= 7 {
+            true => &mut self.imports.complete_since,
+            false => &mut self.complete_since,
+        };
+        *bound = complete_since.max(*bound);
+    }
+
     fn discard_open_import(&mut self) {
         self.imports.open_import = None;
         self.discard_histories(|history| !history.is_complete);
@@ -283,7 +301,7 @@ impl LedgerState {
                     self.imports.histories.insert(base + offset, history);
                 }
                 self.imports.group_keys.extend(group_keys);
-                self.complete_since = self.complete_since.max(complete_since);
+                self.raise_imported_bound(complete_since);
                 self.max_timeout_ms = self.max_timeout_ms.max(max_timeout_ms);
             }
             PageContent::Holds { bank, entries } => {
@@ -377,7 +395,7 @@ impl LedgerState {
             banks: BTreeMap::new(),
         };
         (self.imports.histories).insert(self.imports.last_base, history);
-        self.complete_since = self.complete_since.max(self.time);
+        self.raise_imported_bound(self.time);
         for id in Vec::from_iter(self.list_banks()) {
             let (holds, siblings) = Default::default();
             self.absorb_registers(id, (origin, heir), holds, &siblings);

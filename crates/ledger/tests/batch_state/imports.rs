@@ -168,6 +168,31 @@ fn record_of_a_recovery_discards_the_former_epochs_pages_and_callbacks() {
 }
 
 #[test]
+fn time_of_a_source_that_leads_bounds_only_the_imported_history() {
+    let (mut source, mut heir) = (Source::create(), TestLog::default());
+    let start_epoch = Command::StartEpoch {
+        recovery_id: 9,
+        keeps_live_jobs: false,
+        needs_witnesses: false,
+    };
+    let parameters = Parameters {
+        version: 7,
+        ..Parameters::INITIAL
+    };
+    heir.append_entry(1, &[Command::SetParameters(parameters)]);
+    for (log, delay_ms) in [(&mut source.0, 3_600_000), (&mut heir, 1)] {
+        log.append_entry(1, std::slice::from_ref(&start_epoch));
+        log.append_entry(delay_ms, &[]);
+    }
+    let expected_times = [heir.now, source.0.now];
+    while let Some(page) = source.build_page(&heir) {
+        heir.append_entry(1, &[page]);
+    }
+    let times = [false, true].map(|is_imported| heir.state.get_complete_since(is_imported));
+    assert_eq!(times, expected_times);
+}
+
+#[test]
 fn withdrawn_entry_does_not_take_its_key_back_from_a_retry() {
     let source = Source::create_after(&[
         Command::DiscardCallbacks {

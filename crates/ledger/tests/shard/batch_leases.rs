@@ -206,6 +206,7 @@ async fn unit_is_not_refunded_while_its_lease_can_commit() {
         reserve_blocks(client).await;
         let submission = client.build_submission(1, 500).await;
         let span = ContributionSpan {
+            recovery_id: None,
             job_id: submission.header.get_submission_id(),
             since: submission.header.deadline.subtract_ms(500),
             last_deadline: submission.header.deadline,

@@ -26,6 +26,7 @@ fn build_span(number: u64, since: Timestamp, last_deadline: Timestamp) -> Contri
         last_deadline,
         attempt: 0,
         request_tag: None,
+        recovery_id: None,
     }
 }
 
@@ -48,7 +49,8 @@ pub async fn wait_for_answer(
 }
 
 async fn get_history_bounds(client: &Client) -> HistoryBounds {
-    let response = (client.call_as_bank(CONTRIBUTOR, BankRequest::GetHistoryBounds)).await;
+    let response =
+        (client.call_as_bank(CONTRIBUTOR, BankRequest::GetHistoryBounds(client.shard.id))).await;
     expect_variant!(response, BankResponse::HistoryBounds)
 }
 
@@ -173,6 +175,25 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_recovery() {
         wait_for_answer(&client, CONTRIBUTOR, new_span).await,
         Unused
     );
+}
+
+/// If the clocks had stepped forward after the backup, the lost jobs' times follow that of the recovery.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn absence_proves_nothing_about_another_recovery_id_at_any_time() {
+    let client = Client::create().await;
+    lose_in_recovery(&client, async {}).await;
+    let response = client
+        .call_as_bank(BANK, BankRequest::GetShardSummary)
+        .await;
+    let recovery_id = expect_variant!(response, BankResponse::ShardSummary).recovery_id;
+    let now = client.get_directory().await.ledger_time;
+    for (recovery_id, expected) in [(0, PossiblyUsed), (recovery_id, Unused)] {
+        let span = ContributionSpan {
+            recovery_id: Some(recovery_id),
+            ..build_span(1, now, now.add_ms(1))
+        };
+        assert_eq!(wait_for_answer(&client, CONTRIBUTOR, span).await, expected);
+    }
 }
 
 /// A contributor charges a unit for each recovery ID. See `journal/bugs/one-unit-buys-two-verdicts.md`.

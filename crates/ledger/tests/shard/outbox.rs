@@ -224,7 +224,8 @@ async fn retention_ends_for_a_bank_that_an_earlier_release_removed() {
     });
     // Only a `Prune` raises `complete_since` here.
     wait_until(async || {
-        let response = client.call_as_bank(BankId(1), BankRequest::GetHistoryBounds);
+        let response =
+            client.call_as_bank(BankId(1), BankRequest::GetHistoryBounds(client.shard.id));
         matches!(response.await, BankResponse::HistoryBounds(bounds) if bounds.complete_since.0 > 0)
             .then_some(())
     })

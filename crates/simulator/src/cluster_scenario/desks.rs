@@ -351,6 +351,7 @@ impl Desk<'_> {
         let request = BankRequest::CheckContributions {
             submitter: header.submitter,
             spans: vec![ContributionSpan {
+                recovery_id: None,
                 job_id,
                 since: header.deadline.subtract_ms(DEFAULT_TIMEOUT_MS),
                 last_deadline: header.deadline,

@@ -361,8 +361,11 @@ impl Host for Process {
         }
     }
 
-    async fn get_history_bounds(&self, _: ShardId) -> Result<HistoryBounds, Refusal> {
-        match self.call_ledger(BankRequest::GetHistoryBounds).await? {
+    async fn get_history_bounds(&self, shard: ShardId) -> Result<HistoryBounds, Refusal> {
+        match self
+            .call_ledger(BankRequest::GetHistoryBounds(shard))
+            .await?
+        {
             BankResponse::HistoryBounds(bounds) => Ok(bounds),
             _ => Err(Refusal::LedgerUnavailable),
         }
