@@ -230,7 +230,7 @@ A script checked that each named test is in the source, and that it is marked as
 | KD22 | Reviews leave capacity unused | open | `review_gets_the_spare_capacity` (xfail). [Entry](admission-latency-and-queue.md#not-solved). |
 | KO1 | Variable latency slows a callback backlog | open | Narrowed: `variable_latency_does_not_shrink_the_window`. Wider variation remains: `widely_variable_latency_does_not_shrink_the_window` (xfail). [Entry](bugs/variable-latency-throttles-backlog.md). |
 | KO2 | A stopped sibling ignored a pause | fixed | `pause_reaches_a_sibling_that_was_stopped`. [Entry](bugs/restart-forgets-retry-after.md). |
-| KO3 | A slow callback repeats | open | `callback_that_is_answered_15_seconds_after_a_sigterm_does_not_repeat` (xfail). [Entry](bugs/sigterm-repeats-callbacks.md). |
+| KO3 | A slow callback repeats | open | `callback_that_is_answered_15_seconds_after_a_sigterm_does_not_repeat` (xfail), `slow_callback_beside_a_rejected_one_does_not_repeat` (xfail). [Entry](bugs/sigterm-repeats-callbacks.md). |
 | KO4 | A removal dropped a redelivery | fixed | `redelivery_from_after_the_import_outlasts_the_removal`. [Entry](bugs/removal-drops-redelivery.md). |
 | KO5 | Lost leases cost units of budget | open | `lost_leases_cost_no_further_unit` (xfail). [Entry](bugs/attempts-exceed-budget.md). |
 | KO6 | Nine conflicting requests cost a unit | open | `charge_covers_no_deadline_between_those_of_its_contributions` (xfail). [Entry](agent-journal.md). |

@@ -452,6 +452,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A new bank inherited a removed bank's account](reused-bank-number.md)
 - [A bank's removal during an upgrade stopped processes of the earlier release](revision-stops-earlier-release.md)
 - [A rolled-back authority readmitted a replaced process](rolled-back-authority-readmits-replaced-process.md)
+- [Two runbooks failed around an upgrade](runbooks-fail-around-upgrade.md)
 - [DEPLOY1: a repeated upgrade omitted a bank that had joined between](second-adoption-omits-lender.md)
 - [An idle shard refused a small burst with short timeouts](short-timeouts-refused-on-idle-shard.md)
 - [One outdated agent failed every bank's checks](stale-agent-refuses-new-group-and-shard.md)

@@ -21,3 +21,4 @@ took exclusive turns, each turn would attempt the whole backlog again.
 **Cost.** One response of wire version 5. If the holder's path fails while a callback is being rejected, the next callback is 1.5 s late. An endpoint that needs over a second can still get a repeat.
 
 **Rejected later (KO3).** A failing holder could keep the lease exclusive during each first attempt. One whose path hangs always has such an attempt under steady traffic, so its sibling would never take over.
+`slow_callback_beside_a_rejected_one_does_not_repeat` is expected to fail.

@@ -54,7 +54,7 @@ impl PublicBundle {
     pub fn read_record(&self) -> Result<SignedRecord, DeployError> {
         if !self.has_record() {
             return Err(format!(
-                "it has no {RECORD_FILE}; copy the whole bundle, or run `bulwark authority adopt` if an earlier release published it"
+                "it has no {RECORD_FILE}; copy the whole bundle, or run `bulwark authority adopt` if an earlier release published it and no operator has a record, or else `bulwark authority resync`"
             ))
             .with_path(&self.path);
         }

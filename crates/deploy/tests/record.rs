@@ -170,6 +170,25 @@ fn resync_keeps_the_date_of_a_removal_that_no_branch_contradicts() {
 }
 
 #[test]
+fn copy_from_before_the_adoption_resyncs_only_onto_its_own_cluster() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [(authority, [agent, _]), (foreign, _)] = directories
+        .each_ref()
+        .map(|directory| create_cluster(directory.path()));
+    let restored = back_up_authority(directories[0].path());
+    fs::remove_file(restored.bundle.path.join(RECORD_FILE)).unwrap();
+    authority.deactivate_bank(BankId(5)).unwrap();
+    authority.bundle.install_into(&agent).unwrap();
+
+    assert!(restored.resync_bundle(&foreign.bundle).is_err());
+    restored.resync_bundle(&authority.bundle).unwrap();
+    restored.bundle.install_into(&agent).unwrap();
+    let [newest, record] =
+        [authority, restored].map(|authority| authority.bundle.read_record().unwrap());
+    assert!(record.includes_record(newest.get_id()) && record.members == newest.members);
+}
+
+#[test]
 fn adoption_during_a_ca_rotation_lists_both_keys() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, _) = create_cluster(directory.path());

@@ -17,10 +17,13 @@ impl Authority {
     /// Publishes the successor of `newest`, an operator's copy of a bundle that this directory has lost. It
     /// announces another CA if the directory has also lost the key of one that is not in use yet.
     pub fn resync_bundle(&self, newest: &PublicBundle) -> Result<(), DeployError> {
-        let (own_record, newest_record) = (self.bundle.read_record()?, newest.read_record()?);
+        // A copy from before the cluster's adoption has no record to abandon. Its CA's key shows whose bundle `newest` is.
+        let has_record = self.bundle.has_record();
+        let own_bundle = if has_record { &self.bundle } else { newest };
+        let (own_record, newest_record) = (own_bundle.read_record()?, newest.read_record()?);
         newest_record.check_cluster(&own_record)?;
         // The holder of an abandoned slot move or recovery accepts no record that lacks it.
-        if own_record.get_id() == newest_record.get_id()
+        if has_record && own_record.get_id() == newest_record.get_id()
             || own_record.check_successor(&newest_record).is_ok()
         {
             let revision = newest_record.revision;
