@@ -63,12 +63,16 @@ for a sibling during an outage. Neither run was repeated after the two later com
 
 ## Cost
 
-Checks with a hold, at 20 checks/s: four banks with two agents each, two shards, and a 20 ms round trip, on four cores of a busy host. The runs alternated. 28eb9ef9 was a release build and the new code a dev build, so the change is an upper bound.
+`benchmarks/holds_and_reviews.py holds --agents-per-bank 2 --shards 2 --overload-rate 2200` ran alternately on an otherwise idle 32-core AMD EPYC machine, with the profile `simulation`, 60 banks, 16 groups and a 20 ms round trip. Its CPUs waited 1 to 7 s for their host in each run.
 
-| Build | p50 in ms | p99 in ms |
+| | 28eb9ef9 | d79c74b2 |
 |---|---|---|
-| 28eb9ef9 | 276, 285, 288 | 307, 338, 319 |
-| With these fixes | 338, 354, 358 | 374, 412, 395 |
+| Checks/s without holds | 1,062, 1,118, 1,136 | 1,019, 1,061, 1,079 |
+| Checks/s with a hold on each | 917, 901, 868 | 818, 803, 801 |
+| p50 in ms at 300/s, without | 274, 270, 271 | 264, 259, 258 |
+| With holds | 345, 346, 345 | 412, 398, 398 |
+| p99, without | 307, 305, 307 | 359, 298, 349 |
+| With holds | 382, 381, 397 | 569, 482, 529 |
 
-Two round trips of that are the lookup of the key. Checks without a hold take no new step. The capacity was not measured. An entry has 320 instead of 288 bytes.
+**With a hold on every check, all fixes together cost 11% of the capacity, 53 ms of p50 and 147 ms of p99.** Two round trips of that are the lookup of the key. Checks without a hold take no new step, but lost 5% of the capacity here, which was not traced. An entry has 320 instead of 288 bytes.
 Untried: look the key up while the copy in the second shard is written, if no sibling may read that copy before the lookup has ended.

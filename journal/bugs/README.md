@@ -5,6 +5,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Holds
 
+- [A failover that lost a booking dropped its hold too](failover-drops-booked-hold.md)
 - [A claim from around a recovery outlasted its declined retry](claim-outlasts-retry-after-recovery.md)
 - [A step of three clocks deleted jobs and holds](clock-step-deletes-jobs-and-holds.md)
 - [TOOL8 to TOOL10: the dashboard claimed what it had not seen](dashboard-claims-too-much.md)
@@ -42,6 +43,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Tests
 
+- [The simulator's checker did not count restored files as durable](simulator-ignores-restored-files.md)
 - [What the simulator found in batches](batch-simulation.md)
 - [TEST5: the harness did not wait for a pause to take effect](harness-pause-not-awaited.md)
 - [TEST2: the simulated overload tests omit a failing case](overload-simulation-exemptions.md)
@@ -278,6 +280,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Books and borrower IDs
 
+- [A database client's row count misses the loss of a joint holder's row](client-count-misses-joint-holder.md)
+- [A padded or suffixed ID was another borrower's](padded-or-suffixed-id-is-another-borrower.md)
 - [The repeat of a `book switch` that was killed after its renames failed](completed-switch-cannot-be-repeated.md)
 - [An agent without a source ignored its sibling's book (SOURCE8)](agent-without-source-ignores-switch.md)
 - [A hyphen that only an alternation makes optional can split a borrower](alternation-splits-borrower.md)

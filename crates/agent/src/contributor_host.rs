@@ -127,6 +127,7 @@ impl Host for Agent {
             is_booked: lookup.is_booked,
             // A book with the rows of a later one is that one.
             as_of: book_claim.map(|claim| claim.as_of).or(lookup.as_of),
+            origin: lookup.origin,
         };
         let held_amounts = (claims.list_amounts(&book))
             .map_err(|error| core.log_error(error, Refusal::MissingHolds))?;

@@ -205,6 +205,7 @@ impl Host for Agent {
             .then_some(BookedLoans {
                 is_booked: lookup.is_booked,
                 as_of: lookup.as_of,
+                origin: lookup.origin,
             })
     }
 

@@ -50,6 +50,8 @@ pub struct Funding {
 pub(crate) struct Booking {
     /// The claim still counts beside an earlier book that lacks the loan.
     pub as_of: Timestamp,
+    /// Of that book's database.
+    pub timeline: u32,
     pub funding: Funding,
 }
 

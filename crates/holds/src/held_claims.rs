@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use bulwark_types::time::Timestamp;
+use bulwark_types::{book::BookOrigin, time::Timestamp};
 
 use crate::claim::{Amounts, Claim, Funding, compute_largest_amounts};
 
@@ -28,6 +28,8 @@ pub struct BookedLoans {
     pub is_booked: Vec<bool>,
     /// `None` for a book that has every booking so far.
     pub as_of: Option<Timestamp>,
+    /// Shows which bookings a failover can have lost.
+    pub origin: BookOrigin,
 }
 
 pub(crate) struct RowClaim {
@@ -84,8 +86,12 @@ impl HeldClaims {
         self.claims.retain(|RowClaim { claim, loan, .. }| {
             let has_loan = loan.is_some() && is_booked.next() == Some(&true);
             // A later book than the first with the loan lacks it only once it is repaid.
-            let follows_booking = (claim.get_booking())
-                .is_some_and(|booking| book.as_of.is_none_or(|as_of| as_of >= booking.as_of));
+            let follows_booking = (claim.get_booking()).is_some_and(|booking| {
+                book.as_of.is_none_or(|as_of| as_of >= booking.as_of)
+                    && !book
+                        .origin
+                        .can_lack_booking(booking.timeline, booking.as_of)
+            });
             !has_loan && !follows_booking
         });
         let get_amounts = |claims: &[RowClaim]| {

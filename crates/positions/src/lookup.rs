@@ -5,7 +5,9 @@
 
 use std::borrow::Cow;
 
-use bulwark_types::{book::BookVersion, borrower_id::BorrowerId, time::Timestamp};
+use bulwark_types::{
+    book::BookOrigin, book::BookVersion, borrower_id::BorrowerId, time::Timestamp,
+};
 
 use crate::{Book, Position};
 
@@ -61,6 +63,8 @@ pub struct Lookup {
     pub version: Option<BookVersion>,
     /// The book's `as_of`, unless it has every booking so far.
     pub as_of: Option<Timestamp>,
+    /// Shows which bookings a failover can have lost.
+    pub origin: BookOrigin,
 }
 
 impl LookupRequest<'_> {
@@ -84,6 +88,7 @@ impl LookupRequest<'_> {
             is_booked: self.funded_loans.iter().map(is_booked).collect(),
             version,
             as_of,
+            origin: BookOrigin::default(),
         }
     }
 }

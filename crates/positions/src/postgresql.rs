@@ -222,7 +222,10 @@ impl PostgresqlSource {
         let rules = self.context.build_rules(&self.topology.borrow())?;
         let active = self.barrier.wait_for_book(&rules).await?;
         let version = active.date.map(|(version, _)| version);
-        Ok(request.read_book(&active.book, version, active.stored_as_of))
+        Ok(Lookup {
+            origin: active.origin,
+            ..request.read_book(&active.book, version, active.stored_as_of)
+        })
     }
 
     /// Returns the error that a lookup would get now, if any.

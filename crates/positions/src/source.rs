@@ -85,6 +85,7 @@ impl PositionSource {
                 is_booked: vec![false; request.funded_loans.len()],
                 version: versions.borrow().active,
                 as_of: None,
+                origin: Default::default(),
             },
             Backend::Csv(file) => file.get_book().await?.answer_request(request),
             Backend::Postgresql(source) => source.read_book(request).await?,

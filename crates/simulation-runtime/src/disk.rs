@@ -51,14 +51,23 @@ impl DiskState {
     }
 }
 
-/// Whether a majority of `disks` has made `needle` durable in a segment. Searches the newest writes first.
+/// Whether a majority of `disks` has made `needle` durable in a segment, or has it in a restored file. Searches the newest writes first.
 pub fn is_on_majority(disks: &[SimulatedDisk], needle: &[u8]) -> bool {
     let states: Vec<_> = disks.iter().map(|disk| disk.state.lock()).collect();
     let mut unsearched: Vec<_> = states
         .iter()
-        .map(|state| state.segment_writes.iter().rev())
+        .map(|state| {
+            (state
+                .segment_writes
+                .iter()
+                .rev()
+                .chain(state.files.values()))
+            .peekable()
+        })
         .collect();
-    while unsearched.len() > disks.len() / 2 && unsearched.iter().any(|writes| writes.len() > 0) {
+    while unsearched.len() > disks.len() / 2
+        && unsearched.iter_mut().any(|writes| writes.peek().is_some())
+    {
         unsearched.retain_mut(|writes| {
             writes
                 .next()

@@ -23,7 +23,7 @@ pub use self::{
     agreement::{BookAgreement, BookRefusal, Exchange, PendingSwitch},
     followers::FollowerTable,
     record::{BookRecord, BookReport, BookStatus, NewestBook},
-    timelines::{Timeline, TimelineTable},
+    timelines::{BookOrigin, Timeline, TimelineTable},
 };
 pub use crate::book_claim::{BookClaim, MAX_AS_OF_SKEW_MS};
 use crate::time::Timestamp;

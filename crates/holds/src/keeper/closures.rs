@@ -37,7 +37,11 @@ impl HoldKeeper {
                 let funding = loan.funding;
                 let closure = Closure {
                     confirmed_at: None,
-                    booking: Some(Booking { as_of, funding }),
+                    booking: Some(Booking {
+                        as_of,
+                        timeline: book.origin.timeline,
+                        funding,
+                    }),
                 };
                 state.merge_claim(&claim.with_successor(ClaimState::Closed(closure)));
             }

@@ -273,6 +273,51 @@ fn booked_hold_counts_beside_an_earlier_book_only() {
     })
 }
 
+/// Books a hold, and returns what it counts on a later timeline that lacks the loan, and has replayed until
+/// `replayed_ms` after the check.
+fn count_cents_after_failover(replayed_ms: u64) -> Option<u64> {
+    run_world(0, 1, 1, async |world| {
+        let set_origin = |timeline, time| {
+            (world.book_origin).set(bulwark_types::book::BookOrigin {
+                timeline,
+                replayed_until: Some(time),
+            })
+        };
+        let (process, start) = (world.get_process(0), world.get_time());
+        set_origin(1, start);
+        process.run_check(build_request("h-1", 700), Approved).await;
+        process.fund_hold(None, None).await.unwrap();
+        world.book_loan("h-1");
+        sleep_ms(5000).await;
+        world.booked_loans.borrow_mut().clear();
+        assert_eq!(process.count_cents(0).await, Some(0));
+        sleep_ms(5000).await;
+        set_origin(2, start.add_ms(replayed_ms));
+        process.count_cents(0).await
+    })
+}
+
+#[test]
+fn booked_hold_counts_again_only_if_a_failover_can_have_lost_its_loan() {
+    assert_eq!(
+        [0, 5000].map(count_cents_after_failover),
+        [Some(700), Some(0)]
+    );
+}
+
+#[test]
+#[should_panic(expected = "HOLD6: neither the hold nor its loan counts")]
+fn hold_whose_booking_a_failover_has_lost_counts_after_a_restart_of_the_new_primary() {
+    // The server then reports its start.
+    let cents = count_cents_after_failover(10_000);
+    assert_ne!(
+        cents,
+        Some(0),
+        "HOLD6: neither the hold nor its loan counts"
+    );
+    assert_eq!(cents, Some(700));
+}
+
 #[test]
 fn closure_is_stored_until_a_week_after_every_agent_and_shard_has_it() {
     for is_agent_down in [true, false] {

@@ -14,6 +14,7 @@ use bulwark_holds::{
     NewClaim,
 };
 use bulwark_types::{
+    book::BookOrigin,
     borrower_id::{BorrowerId, IdSchemes, PositionQuery},
     expiry_clock::ExpiryClock,
     hold_table::{ClaimWrite, HoldEntry, HoldPage, HoldSync, HoldTable},
@@ -92,6 +93,7 @@ pub struct World {
     pub booked_loans: RefCell<BTreeMap<String, Timestamp>>,
     /// `None` while the agents follow a current book.
     pub book_as_of: Cell<Option<Timestamp>>,
+    pub book_origin: Cell<BookOrigin>,
     /// Whether some messages take most of a second.
     pub has_long_delays: Cell<bool>,
     /// What a starting agent knows.
@@ -129,6 +131,7 @@ pub fn run_world<T>(
             blocked_calls: Default::default(),
             booked_loans: Default::default(),
             book_as_of: None.into(),
+            book_origin: Default::default(),
             has_long_delays: false.into(),
             first_shard_count: shard_count,
             started_at: Instant::now(),
@@ -265,6 +268,7 @@ impl World {
         BookedLoans {
             is_booked: loans.into_iter().map(is_booked).collect(),
             as_of,
+            origin: self.book_origin.get(),
         }
     }
 

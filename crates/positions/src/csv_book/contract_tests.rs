@@ -561,6 +561,20 @@ fn export_that_omits_a_loan_from_its_rows_and_its_totals_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "KW7: the lost row has hidden a joint holder")]
+fn loss_of_a_joint_holders_row_under_a_clients_row_count_is_refused() {
+    // It is also what psql prints for a sole loan, since that counts the row of totals.
+    let text = build_text("", "L1,b-1,5,0,1").replace("TRL,1", "(2 rows)");
+    assert_debt_is_not_hidden(
+        &text,
+        "",
+        SCHEME,
+        "b-2",
+        "KW7: the lost row has hidden a joint holder",
+    );
+}
+
+#[test]
 #[should_panic(expected = "KW8: the typing error has moved a loan")]
 fn id_that_is_mistyped_into_another_valid_one_is_refused() {
     // It is also the correct book of a bank that has lent to `b-21`.

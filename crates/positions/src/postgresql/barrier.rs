@@ -23,6 +23,7 @@ pub struct ActiveBook {
     pub date: Option<(BookVersion, Expiry)>,
     /// Of a followed book, unless its `as_of` is the server's clock.
     pub stored_as_of: Option<bulwark_types::time::Timestamp>,
+    pub origin: bulwark_types::book::BookOrigin,
 }
 
 /// Why no read completes.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bulwark_types::time::Timestamp;
 use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
@@ -37,7 +38,9 @@ pub const SERVER_STATE_QUERY: &str = "
             WHEN pg_is_in_recovery() THEN greatest((pg_control_checkpoint()).timeline_id,
                 (pg_control_recovery()).min_recovery_end_timeline)
             ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
-        current_setting('server_version_num')";
+        current_setting('server_version_num'),
+        CASE WHEN NOT pg_is_in_recovery() AND to_regproc('aurora_version') IS NULL THEN (extract(epoch FROM
+            coalesce(pg_last_xact_replay_timestamp(), pg_postmaster_start_time())) * 1000)::bigint END";
 
 /// Lifts the role's `transaction_timeout`, which version 17 has added. `statement_timeout` still applies.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str = "SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) IS NOT NULL";
@@ -57,6 +60,8 @@ pub struct ServerState {
     pub is_read_only: bool,
     /// Tells two servers from two addresses of one.
     pub start_time_us: i64,
+    /// The last commit that a primary has replayed before its promotion, or else its start.
+    pub replayed_until: Option<Timestamp>,
     pub database: DatabaseId,
 }
 
@@ -145,6 +150,7 @@ impl ServerState {
             is_standby,
             is_read_only: is_standby || is_read_only,
             start_time_us: parse_integer(2)?,
+            replayed_until: row.get(6).map(str::parse).transpose()?.map(Timestamp),
             database: DatabaseId {
                 system_identifier: parse_integer(3)?,
                 timeline: parse_integer(4)?.try_into()?,

@@ -371,6 +371,10 @@ impl Mirror {
                 book,
                 date,
                 stored_as_of,
+                origin: bulwark_types::book::BookOrigin {
+                    timeline: host.server.database.timeline,
+                    replayed_until: host.server.replayed_until,
+                },
             }))
             .await;
         self.barrier.complete_read(read_number);

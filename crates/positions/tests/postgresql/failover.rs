@@ -34,6 +34,27 @@ fn former_primary_is_never_used_again() {
 }
 
 #[test]
+fn promoted_standby_names_the_bookings_that_it_can_lack() {
+    let (former, promoted, _, source) = start_pair();
+    let read_time = || bulwark_types::time::Timestamp::from(std::time::SystemTime::now());
+    let earlier_time = read_time();
+    former.run_sql(NEW_LOAN);
+    let timeline = source.look_up(APPLICANT).unwrap().origin.timeline;
+    former.run_pg_ctl("stop");
+    source.assert_refused("a standby can lack committed loans");
+    let later_time = read_time();
+    promoted.run_pg_ctl("promote");
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    let origin = source.look_up(APPLICANT).unwrap().origin;
+    let can_lack_booking = |time| origin.can_lack_booking(timeline, time);
+    assert_eq!(
+        [earlier_time, later_time].map(can_lack_booking),
+        [false, true]
+    );
+    assert!(!origin.can_lack_booking(origin.timeline, read_time()));
+}
+
+#[test]
 fn standby_that_is_promoted_beside_its_primary_is_not_used() {
     let (primary, promoted, _, source) = start_pair();
     promoted.run_pg_ctl("promote");

@@ -8,6 +8,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MAX_AGENT_COUNT, time::Timestamp};
 
+/// The history of the database from which a book is. The default is that of a file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct BookOrigin {
+    /// Each promotion starts a higher one, from 1.
+    pub timeline: u32,
+    /// The server has the commits of earlier timelines up to this time.
+    pub replayed_until: Option<crate::time::Timestamp>,
+}
+
+impl BookOrigin {
+    /// Returns whether a failover can have lost a booking that a book of `timeline` had at `time`.
+    pub fn can_lack_booking(self, timeline: u32, time: crate::time::Timestamp) -> bool {
+        (1..self.timeline).contains(&timeline)
+            && self.replayed_until.is_some_and(|limit| limit <= time)
+    }
+}
+
 /// One history of a PostgreSQL cluster. The default stands for none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timeline {

@@ -63,22 +63,43 @@ fn list_readings(matcher: &Matcher, text: &str) -> Vec<String> {
     for digits in numbers.iter().filter(|_| !is_list) {
         add_number(digits);
     }
-    let is_group = |part: &str| part.is_empty() || (is_digits(part) && !is_id(part));
     if !numbers.is_empty() || can_be_other_number(text) {
-        // A formatted number has lost any leading zeros, also if it is an ID without them.
+        // The leading zeros of a formatted number are those of its format, so they select no scheme.
         for digits in numbers.iter().filter(|digits| !is_list && is_id(digits)) {
-            let lengths = matcher.zero_dependent_lengths.iter();
-            readings.extend(lengths.map(|length| format!("{digits:0>length$}")));
+            let significant = digits.trim_start_matches('0');
+            let lengths = (significant.len()..digits.len())
+                .chain(matcher.zero_dependent_lengths.iter().copied());
+            readings.extend(lengths.map(|length| format!("{significant:0>length$}")));
         }
         return readings;
     }
-    if text.split(DIGIT_GROUP_SEPARATORS).all(is_group) {
-        add_number(&text.replace(DIGIT_GROUP_SEPARATORS, ""));
-    } else if text.contains(' ') && !text.split(' ').any(is_id) {
-        readings.push(text.replace(' ', ""));
+    let is_number =
+        (text.split(DIGIT_GROUP_SEPARATORS)).all(|part| part.is_empty() || is_digits(part));
+    let separators: &[char] = if is_number {
+        &DIGIT_GROUP_SEPARATORS
+    } else {
+        &[' ']
+    };
+    let joined = text.replace(separators, "");
+    // An error of the joined text is more precise than the absence of a reading.
+    if !is_id(&joined) || !has_inner_id(text, separators, is_id) {
+        readings.push(joined);
     }
     readings.extend(remove_grouping(text));
     readings
+}
+
+/// Returns whether some, but not all, consecutive parts of `text` are an ID, with their `separators` or without.
+fn has_inner_id(text: &str, separators: &[char], is_id: impl Fn(&str) -> bool) -> bool {
+    let offsets = || text.match_indices(separators).map(|(offset, _)| offset);
+    let starts = offsets().map(|offset| offset + 1).chain([0]);
+    let length = text.replace(separators, "").len();
+    itertools::iproduct!(starts, Vec::from_iter(offsets().chain([text.len()])))
+        .filter_map(|(start, end)| text.get(start..end))
+        .any(|parts| {
+            let joined = parts.replace(separators, "");
+            joined.len() < length && (is_id(parts) || is_id(&joined))
+        })
 }
 
 /// Returns whether `text` can be a negative number or have a fraction, so that its digits are not an ID.

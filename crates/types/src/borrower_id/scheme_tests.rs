@@ -335,6 +335,28 @@ fn short_form_of_an_id_is_not_padded_into_another_id() {
 }
 
 #[test]
+fn suffix_or_padding_makes_no_other_borrower() {
+    let (one_scheme, two_schemes): (Spellings, Spellings) = (
+        &[&["9{9}", "999-99-9999"]],
+        &[&["9{11}", "999.999.999-99"], &["9{14}"]],
+    );
+    for (templates, text, expected) in [
+        (one_scheme, "012-34-5678-1", None),
+        (one_scheme, "012 34 5678 1", None),
+        (one_scheme, "(012) 34-5678", Some("012345678")),
+        (two_schemes, "932.010.470-56.000", None),
+        (two_schemes, "932 010 470 56 000", None),
+        (two_schemes, "12.345.678/0001-95", Some("12345678000195")),
+        (two_schemes, "+00043069000100.", None),
+        (two_schemes, "00043069000100.0", None),
+        (two_schemes, "+12345678000195.", Some("12345678000195")),
+    ] {
+        let key_text = parse_cell(&try_declare(templates).unwrap(), text).ok();
+        assert_eq!(key_text.as_deref(), expected, "{text}");
+    }
+}
+
+#[test]
 fn two_revisions_agree_on_a_request_only_if_they_read_the_same_borrower() {
     let cases: &[(Spellings, Spellings, &str, bool)] = &[
         (

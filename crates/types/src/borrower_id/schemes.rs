@@ -85,8 +85,8 @@ impl IdSchemes {
         (self.get_matcher()).is_some_and(|matcher| !matcher.zero_dependent_lengths.is_empty())
     }
 
-    /// Lists the other borrowers whose IDs a numeric type can make of `id`, by dropping leading zeros or by
-    /// rounding.
+    /// Lists the other borrowers whose IDs a numeric type can make of `id`, by dropping leading zeros, by
+    /// padding or by rounding.
     pub fn list_numeric_aliases(&self, id: &str) -> Vec<BorrowerKey> {
         let list_aliases = |digits: &str, distinct_text: &str| {
             if !is_digits(digits) {
@@ -102,8 +102,16 @@ impl IdSchemes {
                 min_zero_count = 0;
             }
             // An export can pad a number again, also to the length of another scheme.
-            itertools::iproduct!(numbers.iter(), min_zero_count..=zeros.len())
-                .map(|(number, zero_count)| Zeroizing::new([&zeros[..zero_count], number].concat()))
+            let longer_lengths = (self.get_matcher().into_iter())
+                .flat_map(|matcher| &matcher.zero_dependent_lengths);
+            let zero_counts = (min_zero_count..=zeros.len()).chain(
+                (longer_lengths.filter(|&&length| length > digits.len()))
+                    .map(|length| length - significant.len()),
+            );
+            itertools::iproduct!(numbers.iter(), Vec::from_iter(zero_counts))
+                .map(|(number, zero_count)| {
+                    Zeroizing::new(["0".repeat(zero_count).as_str(), number].concat())
+                })
                 .filter_map(|cell| self.parse_cell(&cell).ok().filter(|&alias| alias != key))
                 .collect()
         };

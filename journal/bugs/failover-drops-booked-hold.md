@@ -1,0 +1,23 @@
+# A failover that lost a booking dropped its hold too
+
+Found by an independent model tester.
+
+**Symptom.** A loan was booked on the primary, and its hold was closed. A standby without that commit was promoted. Neither the hold nor the loan counted, and a rival was approved.
+
+**Cause.** A followed book counted as having every booking so far, so a loan that it lacked counted as repaid.
+
+**Fix.** A booking has its book's timeline. A promoted server reports the time of its last replayed commit, and its book can lack any booking of an earlier timeline from then on. The hold counts beside such a book, unless that has the loan.
+
+| Option that was not built | Why |
+|---|---|
+| Count every booked hold of an earlier timeline whose loan is absent | Each failover would decline the borrowers who have repaid a loan within its hold's time to live |
+| Compare WAL positions | Only the timeline's history file has the fork's position after a restart, and the agent's role cannot read it |
+| Make the hold funded again | That would last, and the desk could delete it. But a closure is final for every other rule of the holds, and its `id` may be in use again. |
+
+**Tests.** `booked_hold_counts_again_only_if_a_failover_can_have_lost_its_loan`, `promoted_standby_names_the_bookings_that_it_can_lack`, and the tester's script. The mutation `hold-ignores-failover` reverts the fix.
+
+**Cost.** A loan that was booked within about a second of the last replayed commit counts again if it is repaid while its claim is stored.
+
+**Open.** The server forgets that time at its next restart, and a claim is removed a week after its booking or at its expiry. A restore from a dump, or a crash without `synchronous_commit`, starts no timeline. The bank's book is then wrong in the same way as for any other lost loan.
+
+The tester also returned to an earlier CSV export under a later `as_of`, which drops the hold likewise. That `as_of` is untrue, and the manual now says so.
