@@ -8,4 +8,4 @@ Found by seed 150 of `--retention`.
 
 **Fix.** The checker also searches each disk's durable files. It still requires three disks.
 
-**Test.** That seed passes.
+**Test.** Seeds 150 and 273 failed so on cbfbf599, and pass there with this change alone.
