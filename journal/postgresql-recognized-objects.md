@@ -41,13 +41,4 @@ A half-loaded, stale or omitted table has none: `hidden_debt::faults_that_the_to
 
 The patches `book-ignores-*` and `book-trigger-caches-columns` in `tests/mutations` revert the five fixes. With its default seed, the seeded test of `migrations` failed at the step for each.
 
-## Leads
-
-| Lead | Result |
-|---|---|
-| `transaction_timeout`, `idle_in_transaction_session_timeout` | Fixed with [the isolation level](bugs/postgresql-serializable-standby.md). |
-| An open transaction stops the pruning | Fixed. The horizon is the pruning's own transaction ID instead of the oldest open one. A cursor is valid if it sees the last pruning, or if no transaction below the horizon has ended since. `installation::open_transaction_stops_no_pruning_and_its_changes_count` |
-| A refused book stops the pruning | Fixed: pruning is a task of its own. `installation::refused_book_stops_no_pruning` |
-| A cursor ahead of the server, `ALTER COLUMN TYPE` with open sessions | Fixed with [the database's identity](bugs/postgresql-database-created-again.md) and [the trigger](bugs/postgresql-trigger-reads-former-column.md). |
-| A name server that takes over 1.5 s | Reproduced with one that takes 2 s, which has no test in the project. Fixed with [the second address](bugs/postgresql-second-address.md). |
-| `pg_stat_reset_shared()` causes a reload | It does, once. That time is the only sign of a backend's crash that a role without privileges can read, so it stays, and the manual lists it. |
+The leads about this design are in [their own file](leads-books.md#postgresql).

@@ -244,6 +244,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A lagging standby displaced a newer snapshot](postgresql-lagging-standby.md)
 - [A row without a loan_id caused a snapshot](postgresql-null-loan-id-forces-reload.md)
 - [A numeric ID that was cast to text moved debt](postgresql-numeric-id-cast-to-text.md)
+- [Reads of a table with many partitions fall behind](postgresql-partitioned-reads.md)
 - [Pruning stalled the bank's logical replication](postgresql-pruning-stalls-replication.md)
 - [An indexed subquery made the snapshot quadratic](postgresql-quadratic-snapshot.md)
 - [A second installation by a superuser broke every read](postgresql-reinstall-by-superuser.md)

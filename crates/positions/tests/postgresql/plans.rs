@@ -80,6 +80,35 @@ fn snapshot_of_underestimated_loans_does_not_scan_a_table_for_each() {
 }
 
 #[test]
+#[should_panic(expected = "a read searches every partition for each loan")]
+fn read_searches_only_the_partitions_of_the_changed_loans() {
+    const PARTITION_COUNT: u64 = 20;
+    let server = Server::start();
+    let partitions = (0..PARTITION_COUNT).map(|month| {
+        format!("CREATE TABLE month_{month} PARTITION OF book FOR VALUES IN ({month});")
+    });
+    server.run_sql(&format!(
+        "CREATE TABLE book (LIKE loans, month int, PRIMARY KEY (id, month)) PARTITION BY LIST (month); {}
+         INSERT INTO book SELECT id, '{CUSTOMER}', 1, 1, id % {PARTITION_COUNT} FROM generate_series(1, {LOAN_COUNT}) AS id; ANALYZE; {}",
+        String::from_iter(partitions),
+        define_views("book")
+    ));
+    server.install_change_log(FOLLOW).unwrap();
+    let cursor = server.run_sql("SELECT pg_current_snapshot()");
+    server.run_sql("UPDATE book SET balance = 2 WHERE month = 0");
+    let output = server.run_sql(&format!(
+        "SELECT count(*) FROM bulwark.read_changes('{cursor}') WHERE kind = 'loan';
+         SELECT pg_stat_get_xact_numscans('month_1_pkey'::regclass)"
+    ));
+    let (loan_count, scan_count) = output.split_once('\n').unwrap();
+    assert_eq!(loan_count.parse(), Ok(LOAN_COUNT / PARTITION_COUNT));
+    assert!(
+        scan_count.parse::<u64>().unwrap() < 10,
+        "a read searches every partition for each loan"
+    );
+}
+
+#[test]
 fn column_with_the_qualified_name_of_a_table_is_not_replaced() {
     let server = Server::start();
     server.run_sql(&format!(

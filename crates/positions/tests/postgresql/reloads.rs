@@ -54,6 +54,19 @@ fn change_without_a_trigger_counts_at_once() {
 }
 
 #[test]
+fn reset_of_the_archivers_statistics_costs_one_snapshot() {
+    let server = start_logging_server();
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    let snapshot_count = count_snapshots(&server);
+    server.run_sql("SELECT pg_stat_reset_shared('archiver')");
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql(NEW_LOAN);
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    assert_eq!(count_snapshots(&server), snapshot_count + 1);
+}
+
+#[test]
 fn missing_trigger_refuses_the_book() {
     let server = Server::start_followed();
     let source = server.open_source(FOLLOW);
