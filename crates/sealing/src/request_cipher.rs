@@ -48,7 +48,7 @@ impl RequestSecrets {
 }
 
 fn build_cipher(secret: &JobSecret) -> LessSafeKey {
-    let key = secret.derive_stored_request_key();
+    let key = secret.derive_bytes("bulwark v6 stored request key");
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key).expect("the key has 32 bytes"))
 }
 

@@ -31,9 +31,6 @@ const REFERENCE_KEY_PURPOSE: &str = "bulwark v4 reference key";
 #[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
 pub struct RootSecret {
     versions: Vec<[u8; 32]>,
-    /// By a version's index, the key of its stored requests. It is independent of the version, so that it can be
-    /// erased while the version's verdicts stay readable. The rotation after the next one does that.
-    request_keys: Vec<Option<[u8; 32]>>,
     /// Whether the last version is not in use yet. Another agent of the bank may already use it.
     has_next_version: bool,
 }
@@ -67,7 +64,6 @@ impl FromStr for RootSecret {
     fn from_str(text: &str) -> Result<Self, ParseRootSecretError> {
         let mut secret = Self {
             versions: Vec::new(),
-            request_keys: Vec::new(),
             has_next_version: false,
         };
         for line in text.trim().lines().map(str::trim) {
@@ -76,16 +72,8 @@ impl FromStr for RootSecret {
             }
             let next_version = line.strip_prefix(NEXT_VERSION_PREFIX);
             secret.has_next_version = next_version.is_some();
-            let mut words = next_version.unwrap_or(line).splitn(2, ' ');
-            let mut parse_word = || {
-                (words
-                    .next()
-                    .map(<[u8; 32] as hex::FromHex>::from_hex)
-                    .transpose())
-                .map_err(|_| ParseRootSecretError)
-            };
-            let version = parse_word()?.ok_or(ParseRootSecretError)?;
-            secret.request_keys.push(parse_word()?);
+            let version: [u8; 32] = hex::FromHex::from_hex(next_version.unwrap_or(line))
+                .map_err(|_| ParseRootSecretError)?;
             if is_chained(version) && version != chain_version(version, &secret.versions) {
                 return Err(ParseRootSecretError);
             }
@@ -156,7 +144,6 @@ impl RootSecret {
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self {
             versions: vec![draw_version(rng)],
-            request_keys: vec![None],
             has_next_version: false,
         }
     }
@@ -164,9 +151,6 @@ impl RootSecret {
     /// Returns the content of the root secret file.
     pub fn to_hex(&self) -> Zeroizing<String> {
         let mut lines = Zeroizing::new(Vec::from_iter(self.versions.iter().map(hex::encode)));
-        for (line, key) in lines.iter_mut().zip(&self.request_keys) {
-            line.extend(key.map(|key| format!(" {}", hex::encode(key))));
-        }
         if let Some(line) = lines.last_mut().filter(|_| self.has_next_version) {
             line.insert_str(0, NEXT_VERSION_PREFIX);
         }
@@ -178,7 +162,6 @@ impl RootSecret {
         if !std::mem::replace(&mut self.has_next_version, true) {
             self.versions
                 .push(chain_version(draw_version(rng), &self.versions));
-            self.request_keys.push(Some(draw_version(rng)));
         }
         self.derive_version_key(self.versions.len() - 1)
     }
@@ -191,16 +174,12 @@ impl RootSecret {
     /// Deletes the version that is not in use yet, if there is one.
     pub fn discard_next_version(&mut self) {
         self.versions.truncate(self.get_active_index() + 1);
-        self.request_keys.truncate(self.versions.len());
         self.has_next_version = false;
     }
 
     /// Starts to use the next version, if `verifying_key` is its.
     pub fn activate_version(&mut self, verifying_key: PublicKey) {
         self.has_next_version &= self.list_verifying_keys().last() != Some(verifying_key);
-        // A live job can still have the previous version.
-        let erased_count = self.get_active_index().saturating_sub(1);
-        self.request_keys[..erased_count].fill(None);
     }
 
     /// Iterates over the verifying keys of all versions, from the oldest.
@@ -392,10 +371,8 @@ impl RootSecret {
         request_digest: Digest,
         deadline: Timestamp,
     ) -> JobSecret<'_> {
-        let index = self.find_version(request_digest);
         JobSecret {
-            version: &self.versions[index],
-            stored_request_key: self.request_keys[index].as_ref(),
+            version: &self.versions[self.find_version(request_digest)],
             identity: [&job_id.0[..], &request_digest.0, &deadline.0.to_be_bytes()].concat(),
         }
     }
@@ -445,17 +422,10 @@ impl RootSecret {
 /// The source of one job's keys: the version of the root secret that its request digest names, and its identity.
 pub struct JobSecret<'a> {
     version: &'a [u8; 32],
-    stored_request_key: Option<&'a [u8; 32]>,
     identity: Vec<u8>,
 }
 
 impl JobSecret<'_> {
-    /// Returns the key of the job's stored request. A version of an earlier release has no separate key.
-    pub fn derive_stored_request_key(&self) -> Zeroizing<[u8; 32]> {
-        let key = self.stored_request_key.unwrap_or(self.version);
-        evaluate_prf(key, "bulwark v6 stored request key", &self.identity)
-    }
-
     /// Evaluates the job's PRF for `purpose`, a constant that no other use shares.
     pub fn derive_bytes(&self, purpose: &'static str) -> Zeroizing<[u8; 32]> {
         evaluate_prf(self.version, purpose, &self.identity)

@@ -428,34 +428,6 @@ fn request_is_readable_with_any_secret_that_has_its_version() {
     }
 }
 
-#[test]
-fn erased_request_key_hides_the_stored_request_but_not_a_guessable_borrower() {
-    let mut submission = Submission::new(&["b-654321"]);
-    let mut secret = submission.fixture.get_secret(SUBMITTER).clone();
-    let rotate_secret = |secret: &mut RootSecret, submission: &mut Submission| {
-        let next_key = secret.prepare_next_version(&mut submission.fixture.rng);
-        secret.activate_version(next_key);
-        *secret = secret.to_hex().parse().unwrap();
-    };
-    rotate_secret(&mut secret, &mut submission);
-    submission.derive_headers(&secret);
-    let request = submission.encrypt_request(&secret);
-    for is_readable in [true, false] {
-        rotate_secret(&mut secret, &mut submission);
-        assert_eq!(
-            submission.decrypt_request(&secret, &request).is_ok(),
-            is_readable
-        );
-    }
-    // Each document of the job has its `request_key`, so the secret must still derive that.
-    let header = &submission.job_header;
-    let salt = secret.derive_request_key(header).derive_salt(None);
-    let commitment = header.subject.as_ref().unwrap().borrower_commitment;
-    let is_borrower =
-        |number: &u32| salt.commit_to_applicants(&[format!("b-{number}")]) == commitment;
-    assert_eq!((0..1_000_000).find(is_borrower), Some(654_321));
-}
-
 /// See `journal/bugs/stored-request-outlasts-its-job.md`.
 #[test]
 #[should_panic(expected = "KS7: a later root secret opens the stored request")]
