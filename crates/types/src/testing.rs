@@ -46,6 +46,7 @@ pub fn build_subject(policy: &Policy) -> JobSubject {
         consortium_wide: false,
         missing_contributors: Vec::new(),
         options_commitment: None,
+        fee_cents: None,
     }
 }
 
