@@ -120,7 +120,6 @@ impl Leader {
                 consortium_wide: true,
                 missing_contributors: Vec::new(),
                 options_commitment: None,
-                fee_cents: None,
             }));
             let (borrower, keys) = cipher.encrypt_borrowers(
                 &self.context.topology.borrow(),

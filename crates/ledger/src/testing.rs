@@ -75,7 +75,6 @@ pub fn build_job(
                 consortium_wide: false,
                 missing_contributors: Vec::new(),
                 options_commitment: None,
-                fee_cents: None,
             })),
         },
         block_count: JOB_BLOCK_COUNT,

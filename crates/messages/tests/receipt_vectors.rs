@@ -87,7 +87,6 @@ fn sign_job(request: &Value, value: Option<u64>, change_header: fn(&mut JobHeade
         consortium_wide: request.contributors.is_none(),
         missing_contributors: Vec::new(),
         options_commitment: Some(key.commit_to_options(&options)),
-        fee_cents: None,
     }));
     change_header(&mut header);
     header.subject.as_mut().unwrap().application_commitment =

@@ -58,20 +58,6 @@ fn request_without_contributors_verifies_only_a_consortium_wide_receipt() {
     assert_eq!(verify(&named_request), mismatch);
 }
 
-#[test]
-fn signed_fee_binds_the_document_but_leaves_the_time_of_the_decision_open() {
-    let mut job = SignedJob::new();
-    job.header.subject.as_mut().unwrap().fee_cents = Some(25);
-    let mut document = job.sign_value(7).unwrap();
-    document.decided_at = Some(Timestamp(1));
-    document.verify(&job.jwks).unwrap();
-    document.fee_cents += 1;
-    assert_eq!(
-        document.verify(&job.jwks).err(),
-        Some(VerifyError::Mismatch("fee_cents"))
-    );
-}
-
 /// See `journal/bugs/unsigned-fee-and-time.md`.
 #[test]
 #[should_panic(expected = "KW18: a document with another fee verifies")]

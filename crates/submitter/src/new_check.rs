@@ -60,7 +60,6 @@ impl NewCheck<'_> {
             consortium_wide: self.is_consortium_wide,
             missing_contributors: Vec::new(),
             options_commitment: None,
-            fee_cents: None,
         }));
         header.reference = (self.reference).map(|text| secret.seal_reference(&header, text).into());
         header

@@ -80,8 +80,6 @@ struct SubjectMembers {
     missing_contributors: Vec<BankId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     options_commitment: Option<Digest>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    fee_cents: Option<u64>,
 }
 
 /// The result in a receipt.

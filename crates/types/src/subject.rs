@@ -56,8 +56,6 @@ pub struct JobSubject {
     pub missing_contributors: Vec<BankId>,
     /// Commits to the request's `hold`, `priority` and `callback`. A job has it from its first batch lease on.
     pub options_commitment: Option<Digest>,
-    /// The fee of the job's admission. A job has it from its first lease under this release on.
-    pub fee_cents: Option<u64>,
 }
 
 impl JobSubject {
@@ -160,7 +158,6 @@ impl RequestKey {
             consortium_wide: false,
             missing_contributors: Vec::new(),
             options_commitment: None,
-            fee_cents: None,
         })
     }
 

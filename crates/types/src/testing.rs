@@ -46,7 +46,6 @@ pub fn build_subject(policy: &Policy) -> JobSubject {
         consortium_wide: false,
         missing_contributors: Vec::new(),
         options_commitment: None,
-        fee_cents: None,
     }
 }
 

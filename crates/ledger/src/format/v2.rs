@@ -20,7 +20,7 @@ define_stored_types! {
         application_commitment: [u8; 32],
         consortium_wide: bool,
         missing_contributors: Vec<u16>,
-    } defaults { options_commitment: None, fee_cents: None };
+    } defaults { options_commitment: None };
     struct JobHeader = job::JobHeader {
         job_id: [u8; 16],
         submitter: u16,

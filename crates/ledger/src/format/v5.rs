@@ -44,7 +44,7 @@ define_stored_types! {
         consortium_wide: bool,
         missing_contributors: Vec<u16>,
         options_commitment: Option<[u8; 32]>,
-    } defaults { fee_cents: None };
+    };
     struct SealedReference = reference::SealedReference { digest: [u8; 32], ciphertext: Bytes };
     struct JobHeader = job::JobHeader {
         job_id: [u8; 16],
@@ -106,7 +106,7 @@ define_stored_types! {
         member_mask: u8,
         inputs: Vec<InputReference>,
         applications: Vec<ApplicationFacts>,
-    } defaults { fees_cents: Vec::new() };
+    };
 
     enum JobState = ledger_api::JobState {
         Queued,

@@ -49,7 +49,6 @@ define_stored_types! {
         consortium_wide: bool,
         missing_contributors: Vec<u16>,
         options_commitment: Option<[u8; 32]>,
-        fee_cents: Option<u64>,
     };
     struct SealedReference = reference::SealedReference { digest: [u8; 32], ciphertext: Bytes };
     struct JobHeader = job::JobHeader {
@@ -112,7 +111,6 @@ define_stored_types! {
         member_mask: u8,
         inputs: Vec<InputReference>,
         applications: Vec<ApplicationFacts>,
-        fees_cents: Vec<u64>,
     };
 
     enum JobState = ledger_api::JobState {

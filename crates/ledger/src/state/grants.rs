@@ -24,7 +24,6 @@ fn is_same_job(saved: &JobHeader, next: &JobHeader) -> bool {
         header.candidates.clear();
         if let Some(subject) = &mut header.subject {
             (subject.application_commitment, subject.options_commitment) = Default::default();
-            subject.fee_cents = None;
         }
         header
     });

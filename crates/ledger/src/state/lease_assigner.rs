@@ -164,19 +164,7 @@ fn build_command(
         })
         .filter(|(input, _)| !input.used_rows.is_empty())
         .unzip();
-    let get_fee = |row_index: usize| {
-        let row = &request.header.rows[row_index];
-        let key = super::JobKey {
-            bank: row.submitter,
-            job_id: row.job_id,
-        };
-        (state.jobs.get(&key)).map_or(settings.fee_cents, |job| job.fee_cents)
-    };
     let lease = BatchLease {
-        fees_cents: ready_rows
-            .clone()
-            .map(|row| get_fee(row.row_index))
-            .collect(),
         token: FencingToken::default(),
         header: request.header.clone(),
         rows,

@@ -165,11 +165,6 @@ impl JobDocument {
             ),
             ("error", self.error == error),
             ("fee", self.fee == fee),
-            (
-                "fee_cents",
-                (subject.and_then(|subject| subject.fee_cents))
-                    .is_none_or(|fee_cents| fee_cents == self.fee_cents),
-            ),
         ]) {
             return Err(VerifyError::Mismatch(member));
         }

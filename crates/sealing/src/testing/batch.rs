@@ -176,7 +176,6 @@ impl TestCluster {
             }
         }
         let lease = BatchLease {
-            fees_cents: Vec::new(),
             token: FencingToken(1),
             header,
             rows: all_rows,

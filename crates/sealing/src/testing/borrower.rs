@@ -49,7 +49,6 @@ impl TestCluster {
                 consortium_wide: row.named_contributors.is_none(),
                 missing_contributors: Vec::new(),
                 options_commitment: None,
-                fee_cents: None,
             })),
         };
         let (borrower, keys) = BorrowerCipher::new(row.submitter, secret).encrypt_borrowers(

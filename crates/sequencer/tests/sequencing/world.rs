@@ -240,7 +240,6 @@ impl World {
                     consortium_wide: named_banks.is_empty(),
                     missing_contributors: Vec::new(),
                     options_commitment: None,
-                    fee_cents: None,
                 })),
                 document_revision: 2,
                 reference: None,
@@ -477,7 +476,6 @@ impl World {
                 .filter_map(|&(input, claim)| Some((input.agent, claim?))),
         );
         let lease = BatchLease {
-            fees_cents: Vec::new(),
             token: Default::default(),
             rows: ready.rows.iter().map(|row| row.0).collect(),
             blocks: BlockRange {

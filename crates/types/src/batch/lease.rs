@@ -75,8 +75,6 @@ pub struct BatchLease {
     pub inputs: Vec<InputReference>,
     /// For each of `rows`.
     pub applications: Vec<ApplicationFacts>,
-    /// For each of `rows`. Empty in a lease of an earlier release.
-    pub fees_cents: Vec<u64>,
 }
 
 /// A lease that the log has committed. Nothing else permits the opening of a validity or a verdict.
@@ -119,8 +117,8 @@ impl BatchLease {
     pub fn build_job_header(&self, row_index: usize) -> Option<JobHeader> {
         let row = self.header.rows.get(row_index)?;
         let policy = self.header.get_policy(row)?;
-        let position = self.rows.iter().position(|index| index == row_index)?;
-        let application = self.applications.get(position)?;
+        let (_, application) =
+            (self.rows.iter().zip(&self.applications)).find(|&(index, _)| index == row_index)?;
         let mut counted_banks = Vec::from_iter(
             (self.inputs.iter())
                 .filter(|input| input.kind == InputKind::Positions)
@@ -145,7 +143,6 @@ impl BatchLease {
                 consortium_wide: row.named_contributors.is_none(),
                 missing_contributors,
                 options_commitment: Some(application.options_commitment),
-                fee_cents: self.fees_cents.get(position).copied(),
             })),
             document_revision: UNIQUE_ID_REVISION,
             reference: None,
