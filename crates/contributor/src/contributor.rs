@@ -66,10 +66,6 @@ impl<T> KeyCache<T> {
 /// One agent's side of the collection. Any number of requests can be in progress, and none waits for another.
 pub struct Contributor {
     bank: BankId,
-    /// The budgets of each submitter that have been charged since the agent's start, and may have refundable charges.
-    unsettled_keys: Mutex<
-        std::collections::BTreeMap<BankId, std::collections::BTreeSet<bulwark_journal::BucketKey>>,
-    >,
     /// `None` unless an earlier release has counted queries under a declared ID format.
     pub former_format: Option<FormerFormat>,
     /// The declared ID format at the agent's first start after release 28eb9ef9.
@@ -93,7 +89,6 @@ impl Contributor {
     pub fn new(bank: BankId, former_format: Option<FormerFormat>) -> Self {
         Self {
             bank,
-            unsettled_keys: Mutex::default(),
             former_format,
             first_format: None,
             signals: SiblingSignals::default(),

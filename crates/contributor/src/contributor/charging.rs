@@ -347,15 +347,6 @@ impl Contributor {
         storage_time: Duration,
         before_sync: impl FnMut(&[Decision]),
     ) -> Vec<(Decision, Option<u32>)> {
-        for row in requests.iter().flat_map(|request| &request.applicants) {
-            let keys = row.query.iter().map(|query| query.keys.key);
-            (self
-                .unsettled_keys
-                .lock()
-                .entry(row.audit.submitter)
-                .or_default())
-            .extend(keys);
-        }
         let rows = Vec::from_iter(requests.into_iter().map(|request| {
             PendingRow {
                 applicants: request.applicants,

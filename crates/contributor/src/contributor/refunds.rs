@@ -106,22 +106,8 @@ async fn fetch_uses(
     (uses, last_error)
 }
 
-/// Returns whether each decided one of a budget's `charges` is refunded.
-fn select_answers(charges: Vec<(Charge, ContributionUse)>) -> Vec<(Charge, bool)> {
-    // `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing
-    // more. So the last such job keeps its unit, until a later one replaces it.
-    let kept_index = (charges.iter()).rposition(|(_, usage)| *usage == ContributionUse::OutOfRange);
-    (charges.into_iter().enumerate())
-        .filter(|(index, (_, usage))| {
-            Some(*index) != kept_index && *usage != ContributionUse::Pending
-        })
-        .map(|(_, (charge, usage))| (charge, usage != ContributionUse::PossiblyUsed))
-        .collect()
-}
-
 impl Contributor {
-    /// Asks the shards about `charges` among all other unsettled ones of `submitter`, in the order of their job IDs.
-    /// Returns the refusal if that frees no unit.
+    /// Asks the shards about `charges`. Returns the refusal if that frees no unit.
     pub(super) async fn refund_unused_charges(
         &self,
         host: &impl Host,
@@ -129,51 +115,18 @@ impl Contributor {
         key: BucketKey,
         charges: Vec<Charge>,
     ) -> Refusal {
-        let mut other_keys = self
-            .unsettled_keys
-            .lock()
-            .remove(&submitter)
-            .unwrap_or_default();
-        other_keys.remove(&key);
-        let listing = host.run_journal(move |journal| {
-            let mut entries = Vec::from_iter(charges.into_iter().map(|charge| (key, charge)));
-            for key in other_keys {
-                entries.extend(
-                    journal
-                        .list_refundable_charges(&key)?
-                        .into_iter()
-                        .map(|charge| (key, charge)),
-                );
-            }
-            Ok(entries)
-        });
-        let mut entries = match listing.await {
-            Ok((entries, _)) => entries,
-            Err(error) => return error.into(),
-        };
-        entries.sort_by_key(|(_, charge)| charge.job_id);
-        let (keys, charges): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         let (uses, error) = fetch_uses(host, submitter, &charges).await;
-        let mut budgets = BTreeMap::<_, Vec<_>>::new();
-        for ((key, charge), usage) in keys.into_iter().zip(charges).zip(uses) {
-            if usage == ContributionUse::Pending {
-                self.unsettled_keys
-                    .lock()
-                    .entry(submitter)
-                    .or_default()
-                    .insert(key);
-            }
-            budgets.entry(key).or_default().push((charge, usage));
-        }
-        let settlement = host.run_journal(move |journal| {
-            let mut count = 0;
-            for (key, mut charges) in budgets {
-                charges.sort_by_key(|(charge, _)| charge.since);
-                count += journal.settle_charges(&key, select_answers(charges))?;
-            }
-            Ok(count)
-        });
-        match settlement.await {
+        // `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing
+        // more. So the last such job keeps its unit, until a later one replaces it.
+        let kept_index = (uses.iter()).rposition(|&usage| usage == ContributionUse::OutOfRange);
+        let answers = Vec::from_iter(
+            (charges.into_iter().zip(uses).enumerate())
+                .filter(|&(index, (_, usage))| {
+                    Some(index) != kept_index && usage != ContributionUse::Pending
+                })
+                .map(|(_, (charge, usage))| (charge, usage != ContributionUse::PossiblyUsed)),
+        );
+        match (host.run_journal(move |journal| journal.settle_charges(&key, answers))).await {
             Ok((count, _)) => {
                 self.metrics.refunded_queries.increment(count as u64);
                 error.unwrap_or(Refusal::BudgetExhausted)
