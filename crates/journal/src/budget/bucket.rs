@@ -17,6 +17,8 @@ use super::level::{COUNT_TOLERANCE, Capacity, Cost, Level, Limits};
 
 /// Charges per bucket that can be retried for free, or refunded. It bounds a bucket's size.
 const MAX_CHARGE_COUNT: usize = 32;
+/// Further deadlines of one charge are stored as a range.
+const MAX_DEADLINE_COUNT: usize = 8;
 
 /// In the order in which one state replaces another.
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -156,7 +158,10 @@ impl Charge {
             return;
         }
         let offset_ms = deadline.get_ms_since(self.since);
-        self.deadline_ranges.push((offset_ms, offset_ms));
+        match self.deadline_ranges.get_mut(MAX_DEADLINE_COUNT - 1) {
+            Some(range) => *range = (range.0.min(offset_ms), range.1.max(offset_ms)),
+            None => self.deadline_ranges.push((offset_ms, offset_ms)),
+        }
     }
 
     /// Returns whether the ledger will evaluate at most one job with this charge's contributions and
