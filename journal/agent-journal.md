@@ -55,6 +55,7 @@ other contributors would keep their units, and the one that refunds would show t
 - Charges are summed in the order of their times. A store of a3fc69a can be dated in the future, and new charges then drained before it: the test got 31 queries in place of 1. Future levels now come first.
 - Making each retry its own charge would have let 32 retries push the job's unit out of the refundable ones. A charge lists its deadlines instead, which also refunds conflicting requests whose deadlines enclose
   the saved job's. From the eighth deadline on they form a range, since a bucket's size must be bounded.
+  Commit 2b2a322a listed every deadline (KO6). Each retry logs the whole charge, so 1,000 retries of one key left 5 MB of segments, and 4,000 left 36 MB. It was reverted.
 - The budget is no longer checked before the lookup. That check hid a database's response time from an exhausted submitter, and every source is now an index in memory.
 
 ## Measurements

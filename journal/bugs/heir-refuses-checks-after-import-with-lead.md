@@ -8,6 +8,6 @@
 
 **Fix.** The imported jobs have their own bound, since their times are another shard's. `GetHistoryBounds` names the shard whose jobs it concerns. A later recovery of the heir no longer lowers the imported bound either.
 
-**Test.** `time_of_a_source_that_leads_bounds_only_the_imported_history`. The tester's script passes.
+**Test.** `time_of_a_source_that_leads_bounds_only_the_imported_history` fails without the fix. The tester's script passes.
 
 **Cost.** One field in the snapshot and one in that request. A bound that 28eb9ef9 has imported stays merged, so such a heir refuses checks after the upgrade for what is left of the lead.

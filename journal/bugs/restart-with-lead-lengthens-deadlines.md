@@ -8,7 +8,7 @@
 
 **Fix.** If the estimate is wrong by over 50 ms, the agent takes the response's time as it is. That is always a lower bound, and the next heartbeat raises it.
 
-**Test.** `read_that_waits_for_the_end_of_a_stop_of_ledger_time_leaves_no_lead`. In one run of the tester's script each, 337 of 2,985 deadlines were too long before, and none of 2,836 after.
+**Test.** `read_that_waits_for_the_end_of_a_stop_of_ledger_time_leaves_no_lead`, which was not run without the fix. In one run of the tester's script each, 337 of 2,985 deadlines were too long before, and none of 2,836 after.
 
 **What remains.** A read that is sent before the stop and answered after it looks like a delayed response, which must not lower the estimate, or a pause of the agent would shorten deadlines. The next read corrects that.
 A check that arrives during the stop also has the former estimate, and its commitments bind that deadline. `read_that_spans_a_whole_stop_of_ledger_time_leaves_no_lead` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A refund request names the recovery ID under which the contribution was made. Absence proves nothing under another one, whatever the times.
 
-**Test.** `absence_proves_nothing_about_another_recovery_id_at_any_time`. The tester's script passes.
+**Test.** `absence_proves_nothing_about_another_recovery_id_at_any_time` fails without the fix. The tester's script passes.
 
 **Cost.** Up to 11 bytes for each charge in a refund request. A charge from before batches has no recovery ID, so only the times protect it.

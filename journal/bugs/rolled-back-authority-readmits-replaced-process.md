@@ -8,6 +8,6 @@
 
 **Fix.** Each record has the digest of its topology's file.
 
-**Test.** `rollback_of_a_change_of_the_topology_alone_is_refused_until_the_authority_resyncs`. The tester's script failed before, and passes with and without `--resync`.
+**Test.** `rollback_of_a_change_of_the_topology_alone_is_refused_until_the_authority_resyncs` fails without the fix. The tester's script passes with and without `--resync`.
 
 **Cost.** 90 bytes in a record. A fork whose two branches 28eb9ef9 has both published still shows only in the next revision.

@@ -9,4 +9,4 @@ If one was waiting then, it was never polled again, and never released the lock.
 
 **Fix.** The wait runs on a blocking thread.
 
-**Test.** `replica_stops_while_a_future_of_the_same_task_holds_it` hangs in every run without the fix.
+**Test.** `replica_stops_while_a_future_of_the_same_task_holds_it` hangs without the fix.
