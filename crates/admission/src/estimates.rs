@@ -142,13 +142,16 @@ impl Delay {
 pub struct Baseline {
     /// 0 until a rise has been confirmed.
     confirmed_ms: f64,
+    /// The part of the last sample that the [`crate::PathDelays`] explain.
+    path_ms: f64,
     /// The start and the shortest sample of each period of [`STEP_PERIOD_MS`] since such a step.
     periods: Vec<(Timestamp, f64)>,
     pub delay: Delay,
 }
 
 impl Baseline {
-    pub fn add_sample(&mut self, delay_ms: f64, has_backlog: bool, now: Timestamp) {
+    pub fn add_sample(&mut self, delay_ms: f64, path_ms: f64, has_backlog: bool, now: Timestamp) {
+        self.path_ms = path_ms.min(delay_ms);
         let max_ms = GROWTH_FACTOR * self.get_min_ms() + QUEUE_RANGE_MS.start;
         let is_step = self.delay.sampled_at.is_some()
             && self.delay.recent_ms < (QUEUE_FRACTION * max_ms).min(delay_ms / MARGIN_FACTOR);
@@ -180,12 +183,12 @@ impl Baseline {
     }
 
     pub fn get_confirmed_ms(&self) -> f64 {
-        self.confirmed_ms
+        self.confirmed_ms.max(self.path_ms)
     }
 
     /// Returns the confirmed delay, or else the shortest one.
     pub fn get_min_ms(&self) -> f64 {
-        self.confirmed_ms.max(self.delay.min_ms)
+        self.get_confirmed_ms().max(self.delay.min_ms)
     }
 }
 

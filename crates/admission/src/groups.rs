@@ -128,10 +128,13 @@ impl ShardLoad {
             .get_peak_ms(now)
             .min(RATE_MARGIN_FACTOR * target_ms)
             .max(work_ms.min(target_ms));
+        // A longer path holds more rows at the same rate.
+        let path_ms = measurements.path.compute_flight_ms();
         let max_initial_row_count = match measurements.is_probing(supplies.len()) {
             true => PROBE_ROW_COUNT,
-            false => INITIAL_ROW_COUNTS.end,
+            false => INITIAL_ROW_COUNTS.end * (path_ms / INITIAL_PRODUCTION_MS - 1.0).max(1.0),
         };
+
         let build_group = |&supply: &GroupSupply| {
             let rate = supply.rate.compute_service_rate(now);
             let compute_work_ms =
@@ -153,7 +156,7 @@ impl ShardLoad {
                 - NEW_ROW_MARGIN_FRACTION * conditions.disk_ms)
                 .max(0.0);
             let all_margin_ms = margin_ms + collection.compute_margin_ms(collection_ms);
-            let produced_row_count = INITIAL_PRODUCTION_MS
+            let initial_row_count = INITIAL_PRODUCTION_MS.max(0.5 * (path_ms - QUEUE_RANGE_MS.end))
                 * supply.production_blocks_per_second as f64
                 / (1000 * measurements.row_block_count.max(1)) as f64;
             GroupLoad {
@@ -164,8 +167,7 @@ impl ShardLoad {
                         block_count: supply.leased_block_count,
                     },
                     min_row_count: f64::from(!window.has_queue())
-                        * (produced_row_count)
-                            .clamp(INITIAL_ROW_COUNTS.start, max_initial_row_count),
+                        * initial_row_count.clamp(INITIAL_ROW_COUNTS.start, max_initial_row_count),
                     max_block_count: rate * target_ms,
                 },
                 free_block_count: supply.stock_block_count,
@@ -186,12 +188,13 @@ impl ShardLoad {
                     * (evaluation.get_peak_ms(now) + commit.get_peak_ms(now)).min(target_ms),
                 overload_ms: (f64::from(is_overloaded)
                     * (MARGIN_FACTOR * slowest_ms.max(batch_ms)
-                        - (MARGIN_FACTOR - 1.0) * conditions.base_ms))
-                    .max(
-                        f64::from(!conditions.is_steady)
-                            * (collection_ms + evaluation_ms + commit_ms + all_margin_ms)
-                                .max(slowest_ms),
-                    ),
+                        - (MARGIN_FACTOR - 1.0)
+                            * (conditions.base_ms - QUEUE_RANGE_MS.end).max(0.0)))
+                .max(
+                    f64::from(!conditions.is_steady)
+                        * (collection_ms + evaluation_ms + commit_ms + all_margin_ms)
+                            .max(slowest_ms + conditions.disk_ms / MARGIN_FACTOR),
+                ),
             }
         };
         let groups = Vec::from_iter(supplies.iter().map(build_group));

@@ -19,4 +19,4 @@ pub use constants::{RETRY_AFTER_MS, SILENT_BANK_MS};
 pub use demand::{RowClass, RowDemand};
 pub use estimates::StageRate;
 pub use scheduler::{Decision, Refusal, Scheduler, SchedulerStatus};
-pub use supply::GroupSupply;
+pub use supply::{GroupSupply, PathDelays};

@@ -11,7 +11,7 @@ use crate::{
     constants::*,
     demand::{Batch, RowDemand},
     estimates::{Baseline, Delay},
-    supply::GroupSupply,
+    supply::{GroupSupply, PathDelays},
     window::{Conditions, Flight, Window},
 };
 
@@ -29,6 +29,7 @@ pub struct Measurements {
     /// From the proposal of a lease to its commit, and to that of its results.
     pub commit: Baseline,
     pub evaluation: Delay,
+    pub path: PathDelays,
     /// Whether rows wait for capacity, or have lately been refused for it.
     pub has_backlog: bool,
     /// The size of the last queued row.
@@ -81,7 +82,7 @@ impl Measurements {
         if let Some((_, majority_time @ None)) = self.batch_flights.get_mut(&batch) {
             *majority_time = Some(now);
             let duration_ms = now.get_ms_since(batch.formed_at) as f64;
-            (self.majority).add_sample(duration_ms, self.has_backlog, now);
+            (self.majority).add_sample(duration_ms, self.path.round_trip_ms, self.has_backlog, now);
             // A batch that another has overtaken waits in no shared queue.
             self.unanswered_batches = self.unanswered_batches.split_off(&(batch.sequence + 1));
         }
@@ -111,14 +112,22 @@ impl Measurements {
             .get_recent_ms()
             .max(self.majority.delay.get_recent_ms());
         if duration_ms as f64 <= (GROWTH_FACTOR * usual_ms + MIN_STALL_MS).max(MAX_TARGET_MS) {
-            (self.commit).add_sample(duration_ms as f64, self.has_backlog, now);
+            let path_ms = self.path.round_trip_ms + self.path.fsync_ms;
+            (self.commit).add_sample(duration_ms as f64, path_ms, self.has_backlog, now);
         }
     }
 
     fn record_progress(&mut self, now: Timestamp) {
         let silence_ms = now.get_ms_since(mem::replace(&mut self.progress_time, now)) as f64;
         let missing_row_count = silence_ms * self.window.get_rate() / self.row_block_count as f64;
-        if silence_ms > MIN_STALL_MS.max(MARGIN_FACTOR * self.window.get_usual_ms())
+        if silence_ms
+            > MIN_STALL_MS.max(
+                MARGIN_FACTOR
+                    * self
+                        .window
+                        .get_usual_ms()
+                        .max(self.path.compute_flight_ms()),
+            )
             && (self.window.get_conditions().shared_queue_ms == 0.0
                 || silence_ms > GROWTH_FACTOR * self.window.compute_target_ms())
             && (missing_row_count > MIN_STALL_ROW_COUNT || self.window.get_rate() == 0.0)

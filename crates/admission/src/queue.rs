@@ -66,6 +66,22 @@ impl<K: Copy + Ord> Flow<K> {
         (self.rows).binary_search_by_key(&(demand.cutoff, key), |row| (row.demand.cutoff, row.key))
     }
 
+    /// Iterates over the indexes of the rows that can be next: the first `count`, and as many of the first with the time
+    /// that `ranking` requires, or the last row. So rows without that time block no later one until they are refused.
+    fn list_next_indexes(
+        &self,
+        count: usize,
+        ranking: &Ranking,
+    ) -> impl Iterator<Item = usize> + use<K> {
+        let (min_cutoff, length) = (
+            ranking.now.add_ms(ranking.required_ms as u64),
+            self.rows.len(),
+        );
+        let index = (self.rows).partition_point(|row| row.demand.cutoff <= min_cutoff);
+        let later_indexes = index.min(length.saturating_sub(1)).max(count)..length;
+        (0..length.min(count)).chain(later_indexes.take(count * usize::from(index > 0)))
+    }
+
     /// Returns whether its bank offers no more than about an equal share of what is served.
     fn is_within_share(&self) -> bool {
         self.demand_shares < SMALL_BANK_SHARES
@@ -252,10 +268,11 @@ impl<K: Copy + Ord> FairQueue<K> {
     pub fn list_leading_rows(&self) -> Vec<QueuedRow<K>> {
         let mut flows = Vec::from_iter(self.flows.iter().filter(|(_, flow)| !flow.rows.is_empty()));
         flows.sort_by_cached_key(|(id, flow)| self.ranking.rank_flow(id, flow));
-        let rows = flows
-            .into_iter()
-            .flat_map(|((_, bank), flow)| flow.rows.iter().take(bank.map_or(usize::MAX, |_| 1)));
-        rows.copied().collect()
+        let rows = flows.into_iter().flat_map(|((_, bank), flow)| {
+            flow.list_next_indexes(bank.map_or(flow.rows.len(), |_| 1), &self.ranking)
+                .map(|index| flow.rows[index])
+        });
+        rows.collect()
     }
 
     /// Removes the rows of one batch in the order of service. A flow ends at the first row that `is_eligible`
@@ -278,8 +295,10 @@ impl<K: Copy + Ord> FairQueue<K> {
             && let Some(Reverse((_, flow_index))) = ranks.pop()
         {
             let (id, flow) = &mut flows[flow_index];
-            let scanned_count = id.1.map_or(usize::MAX, |_| MAX_ROW_COUNT);
-            let row = (flow.rows.iter().take(scanned_count).position(&is_eligible))
+            let scanned_count = id.1.map_or(flow.rows.len(), |_| MAX_ROW_COUNT);
+            let row = flow
+                .list_next_indexes(scanned_count, &self.ranking)
+                .find(|&index| is_eligible(&flow.rows[index]))
                 .filter(|&index| try_add(&flow.rows[index].demand))
                 .and_then(|index| flow.remove_at(index));
             if let Some(row) = row {

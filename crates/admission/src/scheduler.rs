@@ -18,7 +18,7 @@ use crate::{
     groups::ShardLoad,
     measurements::Measurements,
     rows::{PendingRows, Stage},
-    supply::GroupSupply,
+    supply::{GroupSupply, PathDelays},
 };
 
 /// Why a row gets 429.
@@ -148,6 +148,11 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Spaces the batches so that `shard_count` shards together call an agent no more often than one would.
     pub fn set_shard_count(&mut self, shard_count: usize) {
         self.shard_count = shard_count;
+    }
+
+    /// Replaces the delays that the replicas have measured.
+    pub fn set_path_delays(&mut self, path: PathDelays) {
+        self.measurements.path = path;
     }
 
     /// Queues a row. A known `key` first leaves its batch. A refusal comes from [`Self::poll_decisions`].

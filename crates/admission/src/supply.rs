@@ -1,8 +1,24 @@
-//! What the scheduler knows of a group.
+//! What the scheduler knows of the groups and the replicas.
 
 use bulwark_types::ids::GroupId;
 
-use crate::estimates::StageRate;
+use crate::{constants::*, estimates::StageRate};
+
+/// What the replicas measure where the scheduler's load causes no queue.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct PathDelays {
+    /// Between the followers.
+    pub round_trip_ms: f64,
+    /// One write to the log, without the wait for an earlier one.
+    pub fsync_ms: f64,
+}
+
+impl PathDelays {
+    /// Returns their sum from the start of a batch to its results.
+    pub(super) fn compute_flight_ms(&self) -> f64 {
+        ROUND_TRIP_COUNT * self.round_trip_ms + FSYNC_COUNT * self.fsync_ms
+    }
+}
 
 /// What the ledger knows of a group that is available, or expected to be so again soon.
 #[derive(Debug, Clone, Copy)]

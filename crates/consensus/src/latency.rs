@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::recent_peak::RecentPeak;
+use crate::slow_leader::LATENCY_WINDOW;
 use crate::{Config, ReplicaIndex, SegmentCounts};
 
 /// The window of the minimum round trip, and so the lifetime of a sample.
@@ -41,6 +42,9 @@ pub(crate) struct Health {
     is_slow: bool,
     /// Its latency as a leader, during its demotion.
     demotion_latency: Option<Duration>,
+    /// Its last round trip, and the duration of its log writes.
+    round_trip: Option<Duration>,
+    write_duration: Duration,
 }
 
 struct Sample {
@@ -197,10 +201,26 @@ impl Latencies {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.build_health().is_slow
+        self.build_health(Duration::ZERO).is_slow
     }
 
-    pub fn build_health(&self) -> Health {
+    /// Returns the round trip and the duration of a log write that a leader's load does not lengthen. Its own samples
+    /// can wait on its link and its followers' are older, so the shorter one counts.
+    pub fn measure_path_delays(&self) -> [Duration; 2] {
+        let list_health = || self.list_health().map(|(_, peer)| peer);
+        let round_trip =
+            self.select_majority_value(list_health().filter_map(|peer| peer.round_trip));
+        let write_duration =
+            self.select_majority_value(list_health().map(|peer| peer.write_duration));
+        let own_round_trip =
+            (self.summarize_samples(LATENCY_WINDOW, compute_minimum)).unwrap_or(MAX_ROUND_TRIP);
+        [
+            round_trip.unwrap_or_default().min(own_round_trip),
+            write_duration.unwrap_or_default().min(MAX_ROUND_TRIP),
+        ]
+    }
+
+    pub fn build_health(&self, write_duration: Duration) -> Health {
         let latency = self.summarize_samples(HEALTH_WINDOW, compute_mean);
         let demotion_latency = (self.demotion)
             .filter(|(time, _)| time.elapsed() < DEMOTION_DURATION)
@@ -217,6 +237,8 @@ impl Latencies {
             loss_limit_permille: MIN_LOSS_LIMIT_PERMILLE.max(loss_permille * LOSS_FACTOR),
             is_slow: self.exceeds_peer_limits(HEALTH_WINDOW) || demotion_latency.is_some(),
             demotion_latency,
+            round_trip: self.summarize_samples(HEALTH_WINDOW, |values| values.last().copied()),
+            write_duration,
         }
     }
 

@@ -247,6 +247,11 @@ impl<R: Send + 'static> Replica<R> {
         self.0.queue.get_commit_duration()
     }
 
+    /// Returns the round trip between the replicas and the duration of a log write, without the queues of this leader's load.
+    pub fn measure_path_delays(&self) -> [Duration; 2] {
+        self.0.shared.latencies.lock().measure_path_delays()
+    }
+
     /// Returns the age of this leader's oldest entry that is not applied, or zero if there is none.
     pub fn get_commit_lag(&self) -> Duration {
         self.0.queue.get_commit_lag()

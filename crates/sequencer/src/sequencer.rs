@@ -161,6 +161,7 @@ impl<K: Copy + Ord> Sequencer<K> {
     pub fn set_view(&mut self, view: ShardView, now: Timestamp) {
         self.next_id.recovery_id = view.recovery_id;
         self.scheduler.set_shard_count(view.shard_count);
+        self.scheduler.set_path_delays(view.path_delays);
         let context = &mut self.context;
         (context.history_complete_since, context.retention_ms) =
             (view.history_complete_since, view.retention_ms);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bulwark_admission::PathDelays;
 use bulwark_types::{
     GROUP_SIZE,
     book::BookRecord,
@@ -21,6 +22,8 @@ pub struct ShardView {
     pub retention_ms: Option<u64>,
     /// The cluster's shards, without removed ones.
     pub shard_count: usize,
+    /// The delays of the network and of the replicas' disks.
+    pub path_delays: PathDelays,
     /// A bank without an entry cannot reach the leader, and so is down.
     pub banks: BTreeMap<BankId, BankView>,
     /// The groups that are available, or expected to be so again.

@@ -90,7 +90,6 @@ fn cold_shard_refuses_nothing_at_the_peak_beside_a_slow_bank() {
 }
 
 #[test]
-#[should_panic(expected = "only known misses")]
 fn cold_shard_refuses_nothing_at_the_peak_beside_slow_disks() {
     check_cold_start(Fault::SlowFsync(300));
 }

@@ -210,6 +210,35 @@ fn lasting_rise_of_the_round_trip_refuses_nothing() {
     }
 }
 
+#[test]
+fn gradual_rise_of_the_round_trip_refuses_nothing() {
+    let mut requirements = Requirements::default();
+    for (last_ms, duration_ms) in [(150, 2000), (150, 9000), (200, 20_000)] {
+        let fault = Fault::RisingRoundTrip(last_ms, duration_ms);
+        let jobs = run_scenario(&build_small_scenario(20, (5000, fault)));
+        requirements.require_all_on_time(&format!("{fault:?}"), jobs.iter());
+    }
+}
+
+#[test]
+fn cold_shard_with_a_long_round_trip_or_slow_disks_refuses_nothing() {
+    let mut requirements = Requirements::default();
+    for fault in [
+        Fault::RoundTrip(120),
+        Fault::RoundTrip(150),
+        Fault::SlowFsync(300),
+    ] {
+        let jobs = run_scenario(&build_small_scenario(1, (0, fault)));
+        requirements.require_all_on_time(&format!("cold, {fault:?}"), jobs.iter());
+    }
+}
+
+#[test]
+fn sudden_delay_of_all_votes_refuses_nothing() {
+    let jobs = run_scenario(&build_small_scenario(20, (5000, Fault::SlowVotes(300))));
+    Requirements::default().require_all_on_time("slow votes", jobs.iter());
+}
+
 /// The fault begins before the burst, or during it.
 #[test]
 fn refusals_end_after_a_burst_although_the_latency_has_risen() {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bulwark_admission::{
-    Decision, GroupSupply, RowClass, RowDemand, SILENT_BANK_MS, Scheduler, StageRate,
+    Decision, GroupSupply, PathDelays, RowClass, RowDemand, SILENT_BANK_MS, Scheduler, StageRate,
 };
 use bulwark_types::{
     GROUP_SIZE,
@@ -34,6 +34,9 @@ const EFFICIENT_BATCHES_PER_SECOND: f64 = 10.0;
 const SIBLING_EXCHANGE_MS: u64 = 70;
 /// The time until the heartbeats confirm that a bank is down.
 const DEAD_BANK_NOTICE_MS: u64 = 2250;
+const FSYNC_MS: u64 = 2;
+/// The age of the round trips and fsyncs that the followers report to the leader.
+const PATH_REPORT_AGE_MS: u64 = 900;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Bottleneck {
@@ -75,6 +78,10 @@ pub enum Fault {
     PausedWorkers(u64),
     /// The round trip becomes this many milliseconds.
     RoundTrip(u64),
+    /// The round trip rises linearly to the first number of milliseconds, within the second.
+    RisingRoundTrip(u64, u64),
+    /// Every bank's votes take this many milliseconds longer, which no replica measures.
+    SlowVotes(u64),
     /// Each replica's fsync takes this many milliseconds.
     SlowFsync(u64),
     /// One bank votes after this many milliseconds.
@@ -275,9 +282,24 @@ impl Model<'_> {
     }
 
     fn get_round_trip_ms(&self) -> u64 {
-        match self.get_fault() {
-            Some((_, Fault::RoundTrip(round_trip_ms))) => round_trip_ms,
-            _ => self.scenario.round_trip_ms,
+        self.compute_path_delays(self.now_ms).round_trip_ms as u64
+    }
+
+    fn compute_path_delays(&self, time_ms: u64) -> PathDelays {
+        let first_ms = self.scenario.round_trip_ms;
+        let fault = (self.scenario.fault).filter(|&(start_ms, _)| start_ms <= time_ms);
+        let (round_trip_ms, fsync_ms) = match fault {
+            Some((_, Fault::RoundTrip(last_ms))) => (last_ms, FSYNC_MS),
+            Some((start_ms, Fault::RisingRoundTrip(last_ms, duration_ms))) => {
+                let rise_ms = (last_ms - first_ms) * (time_ms - start_ms) / duration_ms;
+                (last_ms.min(first_ms + rise_ms), FSYNC_MS)
+            }
+            Some((_, Fault::SlowFsync(fsync_ms))) => (first_ms, fsync_ms),
+            _ => (first_ms, FSYNC_MS),
+        };
+        PathDelays {
+            round_trip_ms: round_trip_ms as f64,
+            fsync_ms: fsync_ms as f64,
         }
     }
 
@@ -324,9 +346,9 @@ impl Model<'_> {
         let (start_ms, fsync_ms) = match self.get_fault() {
             Some((_, Fault::SlowFsync(fsync_ms))) => (sent_at_ms, fsync_ms),
             Some((start_ms, Fault::Stall(duration_ms))) => {
-                (sent_at_ms.max(start_ms + duration_ms), 2)
+                (sent_at_ms.max(start_ms + duration_ms), FSYNC_MS)
             }
-            _ => (sent_at_ms, 2),
+            _ => (sent_at_ms, FSYNC_MS),
         };
         start_ms.next_multiple_of(fsync_ms)
             + fsync_ms
@@ -525,6 +547,8 @@ impl Model<'_> {
         if !std::mem::take(&mut self.has_event) && !is_due {
             return;
         }
+        let path = self.compute_path_delays(now.0.saturating_sub(PATH_REPORT_AGE_MS));
+        self.scheduler.set_path_delays(path);
         let supplies = Vec::from_iter(self.groups.iter().map(|group| group.supply));
         // Each bank operates members of every twelfth group.
         let is_permitted = |index: usize, group: GroupId| {
@@ -571,7 +595,10 @@ impl Model<'_> {
             1 => served_at_ms,
             _ => served_at_ms.next_multiple_of(SIBLING_EXCHANGE_MS) + SIBLING_EXCHANGE_MS,
         };
-        let answer_ms = self.draw_network_ms(1.0) + self.rng.random_range(2..6);
+        let mut answer_ms = self.draw_network_ms(1.0) + self.rng.random_range(2..6);
+        if let Some((_, Fault::SlowVotes(delay_ms))) = self.get_fault() {
+            answer_ms += delay_ms;
+        }
         let voted_at_ms = served_at_ms + answer_ms + self.draw_jitter_ms(1.0);
         // Only the slowest bank has the jitter, the faults and a full CPU.
         let majority_at_ms = match self.scenario.bottleneck {

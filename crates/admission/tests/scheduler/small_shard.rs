@@ -31,6 +31,16 @@ fn cold_shard_with_slow_disks_admits_its_checks() {
     require_on_time(jobs.iter().filter(|job| job.arrival_ms > 15_000));
 }
 
+/// A bank's first row waits longer than a flight leaves it, and its later rows must not wait for its refusal.
+#[test]
+fn rows_without_enough_time_block_no_later_row_of_their_bank() {
+    let jobs = run_small_shard(
+        vec![build_bank_load(0, 150.0, 3000, 0..DURATION_MS)],
+        Some((0, Fault::SlowFsync(450))),
+    );
+    require_on_time(jobs.iter().filter(|job| job.arrival_ms > 10_000));
+}
+
 #[test]
 fn backlog_with_long_timeouts_costs_a_small_bank_nothing() {
     let loads = [(0, 800.0, 30_000), (1, 10.0, 400)]

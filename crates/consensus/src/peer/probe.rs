@@ -21,7 +21,8 @@ pub(crate) fn build_report(shared: &Shared) -> Report {
     let is_recovered = shared.leadership.lock().is_recovered;
     let epoch = shared.epochs.lock().own;
     let snapshot_log_id = shared.snapshots.get_log_id();
-    let health = shared.latencies.lock().build_health();
+    let write_duration = shared.write_queue.get_usual_write_duration();
+    let health = shared.latencies.lock().build_health(write_duration);
     let log = shared.log.lock();
     Report {
         replica_index,

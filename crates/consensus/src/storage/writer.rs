@@ -34,8 +34,9 @@ enum Request {
 struct WriteTimes {
     /// Of the write in progress.
     start: Option<Instant>,
-    /// Of the last completed write.
+    /// Of the last completed write, and of the one before it.
     duration: Duration,
+    previous_duration: Duration,
 }
 
 /// The sending side of a [`LogWriter`]. Its backlog is bounded by `Config::max_log_bytes`.
@@ -58,6 +59,12 @@ impl WriteQueue {
 
     pub fn get_last_write_duration(&self) -> Duration {
         self.1.lock().duration
+    }
+
+    /// Returns the shorter of the last two writes, since one that creates a file takes two fsyncs.
+    pub fn get_usual_write_duration(&self) -> Duration {
+        let times = self.1.lock();
+        times.duration.min(times.previous_duration)
     }
 
     pub async fn flush_records(&self) -> io::Result<()> {
@@ -169,9 +176,11 @@ impl LogWriter {
         self.disk
             .write_file(&segment.format_name(), offset, data.into())
             .await?;
-        *self.write_times.lock() = WriteTimes {
+        let mut times = self.write_times.lock();
+        *times = WriteTimes {
             start: None,
             duration: started_at.elapsed(),
+            previous_duration: times.duration,
         };
         Ok(())
     }

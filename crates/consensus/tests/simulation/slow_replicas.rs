@@ -335,6 +335,35 @@ fn a_leader_with_a_full_link_is_replaced_although_one_follower_is_as_slow() {
     }
 }
 
+#[test]
+fn path_delays_follow_the_network_and_the_disks_and_no_queue_at_the_leader() {
+    measure_worst("round trip, ms", |world| async move {
+        let (leader, _) = start_shard(&world, 20).await;
+        let measure_delays_ms = || {
+            let replica = world.get_replica(leader).expect("the leader runs");
+            (replica.measure_path_delays()).map(|delay| delay.as_millis() as u64)
+        };
+        change_interface(&world, leader, |interface| interface.delay_ms = 100);
+        sleep_ms(800).await;
+        assert!(world.has_role(leader, Role::Leader));
+        let [round_trip_ms, write_ms] = measure_delays_ms();
+        assert!(
+            round_trip_ms < 30 && write_ms < 5,
+            "{round_trip_ms}, {write_ms}"
+        );
+
+        set_network(&world, 150, 0.0);
+        for index in ALL {
+            world.get_disk(index).state.lock().max_latency_ms = 300;
+        }
+        sleep_ms(1500).await;
+        let [round_trip_ms, write_ms] = measure_delays_ms();
+        assert!((150..170).contains(&round_trip_ms), "{round_trip_ms}");
+        assert!((5..=600).contains(&write_ms), "{write_ms}");
+        round_trip_ms
+    });
+}
+
 /// Caps the leader's link. Traffic to its clients then lengthens its queue by `growth_ms` in each
 /// 10 ms, up to 1100 ms, which exceeds the lease. Returns the time until another replica leads.
 async fn measure_queued_handover_ms(world: Arc<World>, growth_ms: u64) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_admission::GroupSupply;
+use bulwark_admission::{GroupSupply, PathDelays};
 use bulwark_messages::worker_keys::WorkerKeys;
 use bulwark_sequencer::{BankView, GroupFacts, GroupView, ShardView, timing::VIEW_LIFETIME_MS};
 use bulwark_types::{
@@ -30,6 +30,8 @@ impl Leadership<'_> {
         let shard_count = (cluster.topology.shards.keys())
             .filter(|&&shard| !record.is_removed(shard))
             .count();
+        let [round_trip_ms, fsync_ms] =
+            (self.ledger.replica.measure_path_delays()).map(|delay| delay.as_millis() as f64);
         let view = {
             let state = &self.ledger.shared.core.lock().state;
             for (&bank, view) in &mut banks {
@@ -44,6 +46,10 @@ impl Leadership<'_> {
                     .retention_seconds
                     .map(|seconds| seconds.saturating_mul(1000)),
                 shard_count,
+                path_delays: PathDelays {
+                    round_trip_ms,
+                    fsync_ms,
+                },
                 banks,
                 groups,
             }
