@@ -315,7 +315,8 @@ impl Agent {
         if self.peak_delay.1 < sent_at {
             self.peak_delay = (self.status.delay_ms.into(), now);
         }
-        self.backlog.record_vote(sent_at, now);
+        self.backlog
+            .record_vote(sent_at, self.peak_delay.0 == 0, now);
     }
 
     /// Returns how long a sibling has before this agent is asked too. An agent that is itself slow is rarely asked,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bulwark_types::time::Timestamp;
 
-use crate::timing::{LATENCY_LIFETIME_MS, LATENCY_SAMPLE_COUNT};
+use crate::timing::{LATE_RESPONSE_MS, LATENCY_LIFETIME_MS, LATENCY_SAMPLE_COUNT, SILENCE_MS};
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -19,6 +19,9 @@ pub(crate) struct Backlog {
     pub own_delay_ms: u64,
     /// How far the agent was behind after its last vote.
     pub length_ms: u64,
+    min_latency_ms: Option<u64>,
+    /// The last vote after which it was [`SILENCE_MS`] further behind than its fastest vote, with prompt heartbeats.
+    queued_at: Option<Timestamp>,
 }
 
 impl Backlog {
@@ -31,8 +34,8 @@ impl Backlog {
         self.call_times.remove(index);
     }
 
-    /// Ends the call from `sent_at`.
-    pub fn record_vote(&mut self, sent_at: Timestamp, now: Timestamp) {
+    /// Ends the call from `sent_at`. `is_prompt` tells that the heartbeats have shown no delay meanwhile.
+    pub fn record_vote(&mut self, sent_at: Timestamp, is_prompt: bool, now: Timestamp) {
         self.end_call(sent_at);
         let (latency_ms, silence_ms) = (now.get_ms_since(sent_at), now.get_ms_since(self.voted_at));
         let mean_ms = self.get_recent_latency_ms(now).unwrap_or(latency_ms as f64);
@@ -42,6 +45,16 @@ impl Backlog {
         // A call that is far older than those that get votes is lost, and no backlog.
         let age_ms = (self.call_times.front()).map_or(0, |&time| now.get_ms_since(time));
         self.length_ms = age_ms.min(latency_ms.max(mean_ms as u64));
+        let min_ms = self.min_latency_ms.unwrap_or(u64::MAX).min(latency_ms);
+        self.min_latency_ms = Some(min_ms);
+        if is_prompt && self.length_ms > min_ms + SILENCE_MS {
+            self.queued_at = Some(now);
+        }
+    }
+
+    /// Returns whether the agent has had a queue within `LATE_RESPONSE_MS`.
+    pub fn has_recent_queue(&self, now: Timestamp) -> bool {
+        (self.queued_at).is_some_and(|time| now < time.add_ms(LATE_RESPONSE_MS))
     }
 
     /// Returns the mean latency, unless the agent has not voted for `LATENCY_LIFETIME_MS`.

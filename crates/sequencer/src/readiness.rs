@@ -259,7 +259,8 @@ impl OpenRow<'_> {
             }
         };
         let is_confirmed = absence.delay_ms >= min_delay_ms.max(MIN_OUTAGE_DELAY_MS.into())
-            || absence.silence_ms >= min_silence_ms.max(MIN_OUTAGE_DELAY_MS.into())
+            || (absence.silence_ms >= min_silence_ms.max(MIN_OUTAGE_DELAY_MS.into())
+                && !(is_new && absence.has_recent_queue))
             || (bank == header.submitter && now >= wait.end && !absence.has_outdated_book);
         let has_waited = now >= omission_time
             || (is_new && (absence.has_all_answers || (skips_down_banks && self.is_down(absence))));
@@ -276,7 +277,8 @@ impl OpenRow<'_> {
             absence.failure.is_none_or(|failure| {
                 is_lateness(failure) || matches!(failure, RowFailure::Unavailable(_))
             }) && (absence.is_busy
-                || (absence.is_working && absence.delay_ms < self.row.get_collection_ms())
+                || ((absence.is_working || absence.has_recent_queue)
+                    && absence.delay_ms < self.row.get_collection_ms())
                 || (absence.delay_ms == 0 && !had_whole_time))
         };
         if absences.iter().any(is_overload) {

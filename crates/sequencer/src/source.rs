@@ -68,6 +68,9 @@ pub(crate) struct Absence<'a> {
     pub is_busy: bool,
     /// Whether an agent without an answer has kept voting on earlier calls.
     pub is_working: bool,
+    /// Whether such an agent has lately had a queue. A full link stalls and resets the connections of the votes, so
+    /// only the heartbeats then confirm an outage.
+    pub has_recent_queue: bool,
     /// Whether each agent without an answer is late, unreachable or silent.
     pub is_stalled: bool,
     /// Whether each of them is unreachable.
@@ -372,6 +375,7 @@ impl Source {
             is_isolated: true,
             is_busy: false,
             is_working: false,
+            has_recent_queue: false,
             is_stalled: true,
             is_unreachable: true,
         };
@@ -399,6 +403,9 @@ impl Source {
                 absence.is_working |= exchange.voted_at.is_none()
                     && exchange.outdated_book_count == 0
                     && (exchange.asked_at).is_some_and(|time| agent.is_working_towards(time, now));
+                absence.has_recent_queue |= exchange.voted_at.is_none()
+                    && exchange.outdated_book_count == 0
+                    && agent.backlog.has_recent_queue(now);
                 absence.has_outdated_book |= exchange.outdated_book_count > 0;
                 let is_delayed_by_load = is_overload_cause(agent)
                     && !(agent.is_late() || agent.is_unreachable(now))

@@ -174,6 +174,27 @@ fn queue_on_the_leaders_link_to_one_agent_is_bypassed_through_a_follower() {
     }
 }
 
+/// The votes fall behind from the second second on. From the third, their connections stall or are reset for 4 s, while
+/// the small heartbeats pass.
+#[test]
+fn bank_whose_full_link_stalls_its_votes_is_never_missing() {
+    for is_reset in [false, true] {
+        let mut world = World::new(1, 20);
+        world.script = Box::new(move |exchange| match exchange.time_ms {
+            _ if exchange.agent.bank != LENDER => {}
+            time_ms @ 1000..2000 => exchange.latency_ms = Some(LATENCY_MS + (time_ms - 1000) / 2),
+            2000..6000 => (exchange.latency_ms, exchange.is_connected) = (None, !is_reset),
+            _ => {}
+        });
+        let counts = run_load(world, 20, 10_000);
+        assert_eq!(
+            Vec::from_iter(counts.keys()),
+            [&"429", &"complete"],
+            "is_reset is {is_reset}: {counts:?}"
+        );
+    }
+}
+
 /// A pause of the leader counts as an overload.
 #[test]
 fn short_silence_is_no_outage_while_the_shard_is_overloaded() {
