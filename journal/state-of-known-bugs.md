@@ -124,7 +124,7 @@ A script checked that each named test is in the source, and that it is marked as
 | STALL11 | Jobs stayed at a group that could not finish | fixed | `group_without_three_connected_members_lets_its_rows_lapse_and_is_unavailable`. [Entry](bugs/jobs-stay-at-group-that-cannot-finish.md). |
 | STALL12 | Small remainders displaced the pool | fixed | `remainders_that_fit_only_a_small_policy_displace_no_pool`. [Entry](bugs/small-remainders-displace-pool.md). |
 | STALL13 | A group restarts during a bank's outage | open | `test_saved_job_is_complete_after_the_loss_of_its_group_and_of_an_agent` (xfail). [Entry](bugs/group-restart-during-bank-outage.md). |
-| LOAD1 | A cold shard with slow disks refuses checks | open | `cold_shard_refuses_nothing_at_the_peak_beside_slow_disks` (xfail) marks the first seconds. The lasting refusals were fixed, returned, and have no expected failure. [Entry](bugs/cold-shard-with-slow-disks.md). |
+| LOAD1 | A cold shard with slow disks refuses checks | open | The lasting refusals are fixed: `rows_without_enough_time_block_no_later_row_of_their_bank`, `cold_shard_refuses_nothing_at_the_peak_beside_slow_disks`. Some of the first seconds remain: `cold_shard_with_very_slow_disks_refuses_nothing` (xfail). [Entry](bugs/cold-shard-with-slow-disks.md). |
 | LOAD2 | A resumed burst shut other banks out | fixed | `burst_that_resumes_after_an_outage_leaves_room_for_another_bank`. [Entry](bugs/resumed-burst-bypasses-fair-queue.md). |
 | LOAD3 | One slow agent machine degrades the shard | open | No running bank is named missing: `agent_that_runs_for_an_eighth_of_the_time_completes_every_check`. Refusals remain: `test_starved_agent_causes_no_refusal` (xfail). [Entry](bugs/running-banks-named-missing.md). |
 | LOAD4 | One bank's slow disk refused other banks | fixed | `slow_disk_causes_no_refusal_and_omits_its_bank_only_from_the_checks_that_it_is_late_for`. [Entry](bugs/slow-disk-refuses-other-banks.md). |
@@ -166,7 +166,7 @@ A script checked that each named test is in the source, and that it is marked as
 | KW11 | A claim from an outage outlasted a recovery | fixed | See CLAIM17. |
 | KW12 | A refused claim at a cut sibling | fixed | See CLAIM18. |
 | KW13 | A declined claim after a lost file | open | See CLAIM19. |
-| KW14 | Running banks were named missing | open | Fixed for a slow machine: `agent_that_runs_for_an_eighth_of_the_time_completes_every_check`. A [full uplink](bugs/full-uplink-makes-bank-missing.md) remains, without an expected failure. [Entry](bugs/running-banks-named-missing.md). |
+| KW14 | Running banks were named missing | open | Fixed for a slow machine: `agent_that_runs_for_an_eighth_of_the_time_completes_every_check`, and mostly for a [full uplink](bugs/full-uplink-makes-bank-missing.md). What remains: `bank_whose_full_link_stalls_its_votes_at_once_is_never_missing` (xfail). [Entry](bugs/running-banks-named-missing.md). |
 | KW15 | A group restarts during a bank's outage | open | See STALL13. |
 | KW16 | A round ID failed nearby IDs | no fix | See SOURCE14. |
 | KW17 | An early release's abandoned backup was usable | fixed | `a_backup_from_before_a_restore_of_an_early_release_is_refused`. [Entry](bugs/backup-before-early-restore.md). |

@@ -615,7 +615,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Agents and absent banks
 
-- [Load that fills one bank's uplink makes it missing (open)](full-uplink-makes-bank-missing.md)
+- [Load that filled one bank's uplink made it missing](full-uplink-makes-bank-missing.md)
 - [One bank's silent nameservers make the other banks' checks incomplete](dead-nameserver-stalls-contributions.md)
 - [LEAK17: one submitter can flood a bank's lookups](flood-excludes-bank.md)
 - [SIBLING1 and SIBLING2: one agent's fault stops its sibling](one-agent-stops-its-sibling.md)

@@ -10,11 +10,22 @@
 
 **Test.** `cold_shard_with_slow_disks_admits_its_checks` (99.8% refused without the fix) and `cold_shard_refuses_nothing_at_the_peak_beside_a_slow_bank` (4 to 24%). On processes, all 1,500 checks of the last 15 s got their verdict. On separate machines, a cold start with two agents refused nothing.
 
-**Cost.** At the peak's rate, the first seconds with such disks still lose checks.
+## It returned
 
-**Open again.** Since the [baselines](higher-latency-collapses-window.md) were added, its script has refused over 90% in two of two runs. The commit before them passed twice.
-The model shows two causes: the delay that shows a queue is now bounded like the target, which leaves it below a flight's time, and one slow commit counts as a shared queue, after which the latency falls to six round trips.
-With the disks' time in those bounds the model passed on six seeds, and the script in two of four runs, so there is a further cause. That change was not kept.
-A suspect is a row that has waited 200 ms: it needs 1.5 times the slowest flight, which is more than its timeout, and blocks its bank's queue until it is refused.
+After the [baselines](higher-latency-collapses-window.md) were added, its script refused over 90% in two of two runs. Counting the disks' time in the target's bounds passed the model and two of four runs.
+That attempt is the commit "Count slow disks in the bounds of the scheduler's target", which the next one removes.
 
-The code of the last attempt is the commit "Count slow disks in the bounds of the scheduler's target", which the next one removes.
+| Cause | Fix |
+|---|---|
+| One slow commit counted as a shared queue, after which the latency fell to six round trips | The followers [measure their fsyncs](higher-latency-collapses-window.md#a-gradual-rise), and the latency is never below three of them |
+| The first result took over 400 ms, so it counted as a stall, and a round was lost | A stall also exceeds 1.5 times that measured latency |
+| The first window ignored the latency | It grows with it |
+| **A bank's first row blocked its others.** It lacked the 1.2 s that a batch needed, and was refused only with 0.9 s left. By then the next row lacked that time too. A trace on processes had 200 rows waiting and none in flight for 4 s. | A batch can also start with a bank's first row that has the time |
+| Rows that had waited then started too late: 216 were late in the model at 450 ms | They also need the two fsyncs of the commit that certifies their results: 22 |
+
+The model had hidden the fourth cause, since its 60 banks have gaps between their rows.
+
+**Tests.** `rows_without_enough_time_block_no_later_row_of_their_bank`, `cold_shard_with_a_long_round_trip_or_slow_disks_refuses_nothing`, and `cold_shard_refuses_nothing_at_the_peak_beside_slow_disks` without its mark.
+
+**What remains.** The first window follows the groups' reported production. In a development build that was 107 checks/s each, and 18% of 100 checks/s were refused in the first 4 s.
+A larger first window made up to 9% of an overloaded cold shard's checks late in the model. `cold_shard_with_very_slow_disks_refuses_nothing` is expected to fail.

@@ -19,6 +19,28 @@ The target is at least twice the flight that the baselines add up to. This repla
 **Tests.** `lasting_rise_of_the_round_trip_refuses_nothing` (72 to 74% refused without the fix) and `refusals_end_after_a_burst_although_the_latency_has_risen` (35 to 93%).
 On processes, both of the tester's scripts refused nothing outside the burst.
 
-**What remains.** A rise to 200 ms, or one during an overload, refuses checks for up to 20 s in the model, since each round then takes over a second.
+## A gradual rise
 
-A second independent model tester raised the round trip from 20 to 150 ms gradually. Up to 80% of the checks were then refused for 5 to 10 s, and none with 28eb9ef9. That is open, and has no test.
+A second independent model tester raised the round trip from 20 to 150 ms gradually. Up to 80% of the checks were then refused for 5 to 10 s, and none with 28eb9ef9.
+
+**Cause.** In the leader's own samples, that rise equals an overload of 10%. Only a smaller window told them apart, and each of its rounds took over a second.
+
+**Fix.** The latency is measured where the leader's load does not pass. Each follower reports its round trip to its peers and the duration of its log writes with its answers to probes.
+The second shortest of each, and at most the leader's own shortest round trip of the last 400 ms, are lower bounds of the baselines.
+
+| Attempt | Result |
+|---|---|
+| The followers report their shortest round trip of 600 ms | At 150 ms their probes are 670 ms apart, so the report was probably often empty. The model passed, and the script refused 30%. |
+| They report their last write | One with two fsyncs doubled the target for a moment. It is now the shorter of two. |
+| The rule for a sudden rise is deleted | Votes that take 300 ms longer at all banks left 50% refused for good. No replica sees that delay, and the agents' reports subtract a busy journal's time. The rule stays. |
+| A steady load may have 1.45 s in flight | Not built: a slight overload would have that queue too. |
+
+**Tests.** `gradual_rise_of_the_round_trip_refuses_nothing` (up to 40% refused without the fix), and `path_delays_follow_the_network_and_the_disks_and_no_queue_at_the_leader`.
+On processes, the script had all 6,012 checks approved, and a cold shard at 150 ms all 1,204.
+
+In the model, a cold threefold overload at 150 ms now uses 50 to 100% of the capacity, where it used 17 to 80%.
+On the seeds 401 to 403, which nothing was tuned on, the 15 misses with slow disks are gone, and no other kind of miss is more frequent or larger.
+
+**Cost.** A probe's answer has two more fields.
+
+**What remains.** A latency that only the agents or the workers have is still inferred. If all votes suddenly take 500 ms longer, half of the checks are refused for 4 s, as before: `long_sudden_delay_of_all_votes_refuses_nothing` is expected to fail.

@@ -239,6 +239,32 @@ fn sudden_delay_of_all_votes_refuses_nothing() {
     Requirements::default().require_all_on_time("slow votes", jobs.iter());
 }
 
+#[test]
+#[should_panic(expected = "only known misses")]
+fn long_sudden_delay_of_all_votes_refuses_nothing() {
+    let jobs = run_scenario(&build_small_scenario(1, (5000, Fault::SlowVotes(500))));
+    require_early_misses_only("very slow votes", &jobs, 11_000);
+}
+
+#[test]
+#[should_panic(expected = "only known misses")]
+fn cold_shard_with_very_slow_disks_refuses_nothing() {
+    let jobs = run_scenario(&Scenario {
+        bottleneck: Bottleneck::Triples,
+        capacity: 200.0,
+        ..build_small_scenario(1, (0, Fault::SlowFsync(450)))
+    });
+    require_early_misses_only("cold, very slow disks", &jobs, 8000);
+}
+
+/// Requires that all `jobs` are on time, so that no known miss of `name` covers those from `recovery_ms` on.
+fn require_early_misses_only(name: &str, jobs: &[Job], recovery_ms: u64) {
+    let mut requirements = Requirements::default();
+    requirements.require_all_on_time(name, jobs.iter());
+    let later_jobs = jobs.iter().filter(|job| job.arrival_ms >= recovery_ms);
+    requirements.require_all_on_time(&format!("{name}, later"), later_jobs);
+}
+
 /// The fault begins before the burst, or during it.
 #[test]
 fn refusals_end_after_a_burst_although_the_latency_has_risen() {

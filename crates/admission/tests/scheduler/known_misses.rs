@@ -16,10 +16,12 @@ pub const KNOWN_MISSES: &[(&str, f64)] = &[
     ("Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms, two agents: p99 of refusals", 1400.0),
     ("Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms: p99 of refusals", 1500.0),
     ("Workers, 35 ms, 4 x 233/s from 5000 ms, timeout 3000 ms: p99 of refusals", 1400.0),
+    ("cold, very slow disks: percent refused or late", 2.0),
     ("review, AgentCpu, 20 ms, 350/s: percent unused", 31.0),
     ("review, AgentCpu, 20 ms, 70/s: percent unused", 32.0),
     ("review, LeaderLink, 20 ms, 350/s: percent unused", 34.0),
     ("review, LeaderLink, 20 ms, 70/s: percent unused", 29.0),
     ("review, SharedHost, 20 ms, 350/s: percent unused", 35.0),
     ("review, SharedHost, 20 ms, 70/s: percent unused", 27.0),
+    ("very slow votes: percent refused or late", 7.0),
 ];

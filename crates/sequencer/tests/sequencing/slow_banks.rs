@@ -174,25 +174,40 @@ fn queue_on_the_leaders_link_to_one_agent_is_bypassed_through_a_follower() {
     }
 }
 
-/// The votes fall behind from the second second on. From the third, their connections stall or are reset for 4 s, while
-/// the small heartbeats pass.
-#[test]
-fn bank_whose_full_link_stalls_its_votes_is_never_missing() {
+/// The votes fall behind by `queue_ms` in the second second. From the third, their connections stall or are reset for
+/// 4 s, while the small heartbeats pass.
+fn check_full_link(queue_ms: u64) {
     for is_reset in [false, true] {
         let mut world = World::new(1, 20);
         world.script = Box::new(move |exchange| match exchange.time_ms {
             _ if exchange.agent.bank != LENDER => {}
-            time_ms @ 1000..2000 => exchange.latency_ms = Some(LATENCY_MS + (time_ms - 1000) / 2),
+            time_ms @ 1000..2000 => {
+                exchange.latency_ms = Some(LATENCY_MS + queue_ms * (time_ms - 1000) / 1000)
+            }
             2000..6000 => (exchange.latency_ms, exchange.is_connected) = (None, !is_reset),
             _ => {}
         });
         let counts = run_load(world, 20, 10_000);
-        assert_eq!(
-            Vec::from_iter(counts.keys()),
-            [&"429", &"complete"],
-            "is_reset is {is_reset}: {counts:?}"
+        assert!(
+            counts["complete"] >= 250 && !counts.contains_key("failed"),
+            "{counts:?}"
+        );
+        assert!(
+            !counts.contains_key("incomplete"),
+            "KW14: a bank with a full link is missing: {counts:?}"
         );
     }
+}
+
+#[test]
+fn bank_whose_full_link_stalls_its_votes_is_never_missing() {
+    check_full_link(500);
+}
+
+#[test]
+#[should_panic(expected = "KW14: a bank with a full link is missing")]
+fn bank_whose_full_link_stalls_its_votes_at_once_is_never_missing() {
+    check_full_link(200);
 }
 
 /// A pause of the leader counts as an overload.
