@@ -139,6 +139,10 @@ impl Host for Agent {
         self.get_record().get_inquiry_only_revision(self.bank)
     }
 
+    fn has_book(&self) -> bool {
+        self.contributor.positions.has_book()
+    }
+
     fn create_rng(&self) -> impl CryptoRng {
         rand::rng()
     }

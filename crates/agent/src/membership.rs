@@ -56,11 +56,11 @@ fn describe_missing_policy(agent: &Agent) -> Option<String> {
     ))
 }
 
-/// Returns why the agent, which `has_book` or not, is not ready for its bank's role.
-pub fn describe_membership_fault(agent: &Agent, has_book: bool) -> Option<String> {
+/// Returns why the agent is not ready for its bank's role.
+pub fn describe_membership_fault(agent: &Agent) -> Option<String> {
     match agent.get_record().get_role(agent.bank) {
         MemberRole::Lender => None,
-        MemberRole::InquiryOnly(_) => (has_book || agent.holds.has_holds(agent)).then(|| {
+        MemberRole::InquiryOnly(_) => (agent.contributor.positions.has_book() || agent.holds.has_holds(agent)).then(|| {
             "this bank has a book or a hold, and is inquiry-only; have the authority activate it as a lender".into()
         }),
         MemberRole::Inactive => {

@@ -112,14 +112,12 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let is_connected = Arc::new(AtomicBool::new(false));
     let update_readiness = {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
-        let has_book = !matches!(config.positions, PositionSourceConfig::None { .. });
         // The first heartbeat can precede the first directory.
-        (context.readiness).set_fault("membership", describe_membership_fault(&agent, has_book));
+        (context.readiness).set_fault("membership", describe_membership_fault(&agent));
         move || {
             update_policy_fault(&agent, &context.readiness);
             update_topology_fault(&agent, &context.readiness);
-            (context.readiness)
-                .set_fault("membership", describe_membership_fault(&agent, has_book));
+            (context.readiness).set_fault("membership", describe_membership_fault(&agent));
             let fault =
                 (agent.shards.list_used()).find_map(|shard| shard.ledger.witness.find_fault());
             (context.readiness).set_fault("seen entries", fault.map(|error| error.to_string()));

@@ -52,6 +52,9 @@ pub trait Host {
     /// Returns the revision that has made the bank inquiry-only. A shard logs it before it answers a later request.
     fn get_inquiry_only_revision(&self) -> Option<u64>;
 
+    /// Returns whether the agent is configured with a source of positions.
+    fn has_book(&self) -> bool;
+
     /// Returns a generator whose output is independent of every earlier one's.
     fn create_rng(&self) -> impl CryptoRng;
 

@@ -77,6 +77,11 @@ impl PositionSource {
         Ok(source)
     }
 
+    /// Returns false for `source = "none"`.
+    pub fn has_book(&self) -> bool {
+        !matches!(self.0, Backend::Empty(_))
+    }
+
     /// Answers `request` from one book.
     pub async fn read_book(&self, request: LookupRequest<'_>) -> Result<Lookup, PositionError> {
         Ok(match &self.0 {

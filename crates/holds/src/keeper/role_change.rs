@@ -1,6 +1,7 @@
 //! Lets the shards stop asking a lender that has become inquiry-only.
 //!
 //! Invariant: the bank reports that it has no holds only once every shard refuses its claims, and no earlier one counts.
+//! An agent with a book never reports that, since the bank's statement can be outdated.
 
 use tokio::time::{sleep, timeout};
 
@@ -49,6 +50,7 @@ impl HoldKeeper {
                 .no_holds_revision;
             if let Some(revision) = host.get_inquiry_only_revision()
                 && revision > reported_revision
+                && !host.has_book()
             {
                 self.report_end_of_holds(host, revision).await;
             }

@@ -58,3 +58,15 @@ fn agent_that_has_not_heard_of_its_fence_reports_no_end_of_holds() {
         assert_eq!(list_reported_revisions(world), [0]);
     })
 }
+
+#[test]
+fn end_of_holds_is_not_reported_by_an_agent_with_a_book() {
+    run_world(0, 1, 2, async |world| {
+        world.inquiry_only_revision.set(Some(REVISION));
+        for (has_book, expected) in [(true, 0), (false, REVISION)] {
+            world.has_book.set(has_book);
+            sleep_ms(5000).await;
+            assert_eq!(list_reported_revisions(world), [expected; 2]);
+        }
+    })
+}

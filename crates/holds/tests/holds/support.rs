@@ -75,6 +75,7 @@ pub struct World {
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
     pub inquiry_only_revision: Cell<Option<u64>>,
+    pub has_book: Cell<bool>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
     /// By how much the replicas' clocks have stepped back.
     pub clock_lead_ms: Cell<u64>,
@@ -120,6 +121,7 @@ pub fn run_world<T>(
             rng: rng.into(),
             has_lost_secret: false.into(),
             inquiry_only_revision: None.into(),
+            has_book: false.into(),
             clock_steps: RefCell::default(),
             clock_lead_ms: 0.into(),
             unknown_clock: None.into(),
@@ -540,6 +542,10 @@ impl Host for Process {
 
     fn get_inquiry_only_revision(&self) -> Option<u64> {
         self.world.inquiry_only_revision.get()
+    }
+
+    fn has_book(&self) -> bool {
+        self.world.has_book.get()
     }
 
     fn create_rng(&self) -> impl CryptoRng {
