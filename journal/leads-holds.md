@@ -23,7 +23,7 @@ A first run lost its leader at 770,000 entries. Its five replicas shared 4 GiB o
 ## Outages that stay
 
 **After the recovery of a sole shard, a bank waits for each of its agents.** The silent one may have fenced the others and approved a hold in the lost entries, and no running process differs from the history in which it has not.
-`DELETE /v1/lost-holds` is the bank's way to go on without it. A recovery from intact logs has lost no fence, but only its operators' word says so.
+`DELETE /v1/lost-holds` is the bank's way to go on without it. A recovery from intact logs has lost no fence, but only its operators' word says so. An independent model tester showed that outage after `--not-rolled-back`, where the manual had denied it. Trusting the option for holds and books was not tried: a wrong use of it would then approve beside a lost hold.
 
 **An agent that is new, fenced or without its file waits for every shard.** With two shards, a claim can be in the silent one alone. With three or more, each claim is in two, so all but one might suffice. That was not built, since a join from an empty file has no proof of three things:
 that no claim dates from a time with two shards, that no retirement has united a claim's two copies, and that the silent shard's register names no added shard. Each would turn an outage under two faults into a wrong approval.

@@ -5,6 +5,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Holds
 
+- [The copy of a claim without a job counted for a second after a join](late-copy-counts-after-join.md)
 - [A failover that lost a booking dropped its hold too](failover-drops-booked-hold.md)
 - [A claim from around a recovery outlasted its declined retry](claim-outlasts-retry-after-recovery.md)
 - [A step of three clocks deleted jobs and holds](clock-step-deletes-jobs-and-holds.md)
@@ -425,6 +426,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Policies, membership and shards
 
+- [An unused no-book statement took a lender out of the checks](unused-statement-hides-lender.md)
 - [A 129th bank made every consortium-wide check fail](129th-bank-refuses-checks.md)
 - [An added agent turned its bank's outage into a refusal of every check](added-agent-turns-outage-into-refusal.md)
 - [A process was ready without the policy version in force](added-shard-skips-policy-check.md)

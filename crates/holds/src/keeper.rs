@@ -96,6 +96,8 @@ struct State {
     cursors: BTreeMap<ShardId, HoldCursor>,
     /// How far the agent had read each shard before its last recovery.
     former_cursors: BTreeMap<ShardId, HoldCursor>,
+    /// The ledger time up to which this process has read the whole table of each history.
+    read_times: BTreeMap<ShardHistory, Timestamp>,
     age_clock: AgeClock,
     /// The last report of each shard, also from the file.
     shard_clocks: BTreeMap<ShardId, ExpiryClock>,
@@ -255,6 +257,7 @@ impl HoldKeeper {
             membership,
             cursors: file.cursors,
             former_cursors: BTreeMap::new(),
+            read_times: BTreeMap::new(),
             age_clock: AgeClock::new(file.ages, now.get_ms_since(file.ages_read_at)),
             shard_clocks: file.shard_clocks,
             pending_entries: BTreeMap::new(),

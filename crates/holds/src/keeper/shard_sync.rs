@@ -205,11 +205,16 @@ impl State {
             former_cursor.map_or(0, |cursor| cursor.entry_number),
             claims,
         );
-        let withdrawn_claims = Vec::from_iter(
-            (self.list_submitted_claims((shard, recovery_id)))
-                .filter(|claim| page.is_last && claim.deadline < page.time)
-                .map(|claim| claim.with_state(ClaimState::Withdrawn)),
-        );
+        if page.is_last {
+            self.read_times.insert((shard, recovery_id), page.time);
+        }
+        // A copy can arrive after the proof that its own shard has not admitted it.
+        let withdrawn_claims =
+            Vec::from_iter(self.read_times.iter().flat_map(|(&history, &time)| {
+                (self.list_submitted_claims(history))
+                    .filter(move |claim| claim.deadline < time)
+                    .map(|claim| claim.with_state(ClaimState::Withdrawn))
+            }));
         (withdrawn_claims.iter()).for_each(|claim| self.merge_claim(claim));
         if page.is_last {
             (page.imported_histories.iter()).for_each(|&history| self.apply_import(history));

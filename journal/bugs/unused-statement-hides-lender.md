@@ -1,0 +1,11 @@
+# An unused no-book statement took a lender out of the checks
+
+Found by an independent model tester.
+
+**Symptom.** A lender signed that it had no book, and resumed lending before the authority had used that. The authority published the statement later, and the bank's debtor was approved.
+
+**Cause.** Only a change of role voids a statement, and the bank had stayed a lender. Its agent then reported the end of its holds, which lets the shards stop asking it, although it had a book.
+
+**Fix.** An agent with a book never makes that report, so the shards keep asking the bank. Dating each repeated activation was rejected: a dishonest authority would omit it.
+
+**Tests.** `end_of_holds_is_not_reported_by_an_agent_with_a_book`, which the mutation `hold-report-ignores-book` fails, and the tester's script.
