@@ -2,7 +2,7 @@
 
 Found by seed 4908 of the holds' model, the only failure in 10,000 seeds of its four modes at d79c74b2.
 
-**Symptom.** An agent without its file read the claim's own shard first, and then its copy in another shard. It counted that claim until its next read of the first, and so could decline a rival.
+**Symptom.** An agent without its file had read the claim's own shard, and then met its copy in a shard that it had not known. It counted that claim until its next read of the first, and so could decline a rival.
 
 **Cause.** The proof that a shard has not admitted a claim applied only to the claims that the agent had at that read.
 

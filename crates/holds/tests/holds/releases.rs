@@ -367,12 +367,22 @@ fn outcome_that_was_shown_outlasts_a_restart_and_its_job() {
 fn copy_of_a_claim_without_a_job_counts_in_no_vote_after_its_deadline() {
     for seed in 0..20 {
         run_world(seed, 1, 2, async |world| {
+            let former_table = world.shards.borrow()[1].table.clone();
             let request = build_request("h-1", 700);
             world.get_process(0).place_claim(request).await.unwrap();
             world.crash_agent(0);
+            // The write of the copy is delayed until after the next join.
+            let table = std::mem::replace(&mut world.shards.borrow_mut()[1].table, former_table);
             sleep_ms(10_000).await;
             world.replace_file(0, Vec::new());
-            assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+            sleep_ms(3000).await;
+            for (time, entry) in table.entries.values() {
+                (world.shards.borrow_mut()[1].table).write_entry(entry, *time, *time);
+            }
+            for _ in 0..40 {
+                assert_eq!(world.get_process(0).count_cents(0).await, Some(0));
+                sleep_ms(50).await;
+            }
         })
     }
 }
