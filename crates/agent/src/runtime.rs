@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::bail;
 use bulwark_messages::ledger_api::WebhookSetting;
-use bulwark_node::{NodeContext, agent_config::PositionSourceConfig};
+use bulwark_node::NodeContext;
 use bulwark_transport::Channel;
 use bulwark_types::{
     ids::{NodeId, ShardId},
