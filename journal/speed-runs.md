@@ -139,3 +139,8 @@ The others miss because that machine is saturated at the peak itself, so no [fur
 
 **Holds** ran with all agents on one machine, since their checker needs all banks in one load process. At 150 checks/s with a hold each, and two replicas killed, all 3,067 were on time and right.
 The run's 627 racing checks got 422, since their IDs do not fit the format of `several_machines.py`. So races have still not run on separate machines. The series took 62 core-hours.
+
+## Eighth series: one shard
+
+**Question.** The scheduler now takes the round trip and the fsync time from the replicas' probes. On separate machines, does it keep the goodput and the share on time of cbfbf599 under overload, and does it change the cold start beside a starved machine?
+Earlier controllers passed the model and failed only there. And do racing holds stay right on separate machines?
