@@ -36,6 +36,6 @@ The same holds, by reading, for charges of 28eb9ef9 and those that a sibling got
 **Fix.** A fence has both keys of a budget, and the hashes of the schemes under which its keys were derived. The reduced key counts only if one of those differs from the fenced agent's.
 Each hash is stored beside its complement, so the union of two filters is still a bitwise OR, and no false match can hide other schemes. A filter of 28eb9ef9 is read as it is, and is repeated to the new length in a union.
 
-**Tests.** `fence_covers_no_other_borrower_with_the_same_reduced_key` was an expected failure. `borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence`, `filter_shows_each_format_that_differs_from_the_callers` and `filter_of_release_28eb9ef9_keeps_its_keys_in_a_union` cover the other direction.
+**Tests.** `fence_covers_no_other_borrower_with_the_same_reduced_key` was an expected failure. `borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence`, `filter_shows_each_format_that_differs_from_the_callers` and `filter_of_release_28eb9ef9_keeps_its_keys_in_a_union` cover the other direction. The tester's script fails without the fix, and passes with it.
 
 **Cost.** A fence has 2,056 bytes instead of 1,024, and so holds as many budgets as before. A fence from other schemes still covers similar IDs, since a revision can have made one the other.

@@ -8,6 +8,6 @@
 
 **Fix.** `PATH.pending` names the staged file from before the renames until the command ends, with any result. Without a staged file, a switch continues if `PATH` is still that file.
 
-**Test.** `switch_that_is_killed_after_its_renames_can_be_repeated` was an expected failure. It imitated the kill by a plain rename, which leaves no marker, and now omits the command's last step instead.
+**Test.** `switch_that_is_killed_after_its_renames_can_be_repeated` was an expected failure. It imitated the kill by a plain rename, which leaves no marker, and now omits the command's last step instead. The tester's script fails without the fix, and passes with it.
 
 **Cost.** Three more syncs in each switch. If a killed switch is never repeated and the next export writes no file, the next switch completes the killed one and exits with 0, as it already did after a kill between the renames.
