@@ -155,7 +155,8 @@ impl PublicBundle {
         if let Some(installed) = installed {
             if topology.revision <= installed.revision && !topology.has_same_file(&installed) {
                 let reason = format!(
-                    "the bundle has revision {}, which does not follow the installed revision {}",
+                    "the bundle has revision {}, which does not follow the installed revision {}; \
+                     if the authority's directory was rolled back, it must run `bulwark authority resync`",
                     topology.revision, installed.revision
                 );
                 return Err(reason).with_path(&directory.path);

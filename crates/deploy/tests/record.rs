@@ -69,9 +69,60 @@ fn rollback_of_a_change_of_the_topology_alone_is_refused_until_the_authority_res
     }
     let read_groups = |authority: &Authority| authority.bundle.read_topology().unwrap().groups;
     assert_eq!(read_groups(&restored), read_groups(&authority));
-    assert_eq!(
-        restored.bundle.read_record().unwrap().topology_digest,
-        Some(restored.bundle.compute_fingerprint().unwrap())
+    assert!(restored.resync_bundle(&restored.bundle).is_err());
+}
+
+#[test]
+fn published_record_has_only_the_members_of_release_28eb9ef9() {
+    const MEMBERS: &str = "format_version cluster_id is_adopted revision ancestors abandoned_records authority_keys settings \
+        draining_groups members recoveries slots policies group_keys key_retirements secret_fingerprints";
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    authority.refresh_key_shares(&[]).unwrap();
+    let record = serde_json::to_value(&*authority.bundle.read_record().unwrap()).unwrap();
+    for name in record.as_object().unwrap().keys() {
+        assert!(MEMBERS.split(' ').any(|member| member == name), "{name}");
+    }
+}
+
+/// Returns the authority, its rolled-back copy and an agent that has installed the former's revision. Both
+/// authorities have one record for different topologies, as release 28eb9ef9 published them.
+fn fork_under_one_record(directory: &Path) -> (Authority, Authority, ProcessDirectory) {
+    let (authority, [agent, _]) = create_cluster(directory);
+    let restored = back_up_authority(directory);
+    for (authority, address) in [(&authority, "127.0.0.1:1"), (&restored, "127.0.0.1:2")] {
+        let addresses = [("worker:0:0".parse().unwrap(), address.to_owned())].into();
+        authority.move_processes(&addresses).unwrap();
+    }
+    let [source, destination] =
+        [&authority, &restored].map(|authority| authority.bundle.path.join(RECORD_FILE));
+    fs::copy(source, destination).unwrap();
+    authority.bundle.install_into(&agent).unwrap();
+    (authority, restored, agent)
+}
+
+#[test]
+fn resync_repairs_a_fork_of_release_28eb9ef9() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, restored, agent) = fork_under_one_record(directory.path());
+    let error = restored.bundle.install_into(&agent).unwrap_err();
+    assert!(error.to_string().contains("authority resync"), "{error}");
+    restored.resync_bundle(&authority.bundle).unwrap();
+    restored.bundle.install_into(&agent).unwrap();
+    let read_groups = |authority: &Authority| authority.bundle.read_topology().unwrap().groups;
+    assert_eq!(read_groups(&restored), read_groups(&authority));
+}
+
+/// See `journal/bugs/rolled-back-authority-readmits-replaced-process.md`.
+#[test]
+#[should_panic(expected = "the successor of a fork of 28eb9ef9 is installed")]
+fn successor_of_a_fork_of_release_28eb9ef9_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, restored, agent) = fork_under_one_record(directory.path());
+    restored.refresh_key_shares(&[]).unwrap();
+    assert!(
+        restored.bundle.install_into(&agent).is_err(),
+        "the successor of a fork of 28eb9ef9 is installed"
     );
 }
 

@@ -50,13 +50,12 @@ pub struct ClusterRecord {
     pub is_adopted: bool,
     /// The revision of the topology that was published with this record.
     pub revision: u64,
-    /// The SHA-256 of that topology's file, so that two branches that differ only in it have different records.
-    /// Absent up to release 28eb9ef9.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub topology_digest: Option<Digest>,
     /// The digest of every earlier record, by revision.
     pub ancestors: BTreeMap<u64, Digest>,
     /// The digests of the records that a rolled-back authority has signed, and then given up.
+    ///
+    /// It also has the SHA-256 of each revision's topology file, so that two branches that differ only in those
+    /// have different records. Release 28eb9ef9 would refuse a record with another member.
     pub abandoned_records: BTreeSet<Digest>,
     /// The key that signs the records, and a second one while the CA is replaced.
     pub authority_keys: BTreeSet<PublicKey>,
@@ -184,7 +183,6 @@ impl ClusterRecord {
             cluster_id,
             is_adopted: false,
             revision: topology.revision,
-            topology_digest: None,
             ancestors: BTreeMap::new(),
             abandoned_records: BTreeSet::new(),
             authority_keys: [authority_key].into(),

@@ -189,7 +189,7 @@ impl Authority {
         let keys = [&ca_key].into_iter().chain(&next_key);
         (record.authority_keys).extend(keys.map(|key| derive_record_key(key).get_public_key()));
         let topology_text = encode_json(topology).with_path(&self.bundle.path)?;
-        record.topology_digest = Some(compute_sha256(topology_text.as_bytes()));
+        (record.abandoned_records).insert(compute_sha256(topology_text.as_bytes()));
         let record = derive_record_key(&ca_key).sign_record(record)?;
         previous_record.map_or(Ok(()), |previous| record.check_successor(previous))?;
 

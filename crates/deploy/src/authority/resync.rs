@@ -22,10 +22,12 @@ impl Authority {
         let own_bundle = if has_record { &self.bundle } else { newest };
         let (own_record, newest_record) = (own_bundle.read_record()?, newest.read_record()?);
         newest_record.check_cluster(&own_record)?;
+        // Two branches of release 28eb9ef9 can have equal records.
+        let is_same_revision = has_record
+            && own_record.get_id() == newest_record.get_id()
+            && (self.bundle.read_topology()?).has_same_file(&newest.read_topology()?);
         // The holder of an abandoned slot move or recovery accepts no record that lacks it.
-        if has_record && own_record.get_id() == newest_record.get_id()
-            || own_record.check_successor(&newest_record).is_ok()
-        {
+        if is_same_revision || own_record.check_successor(&newest_record).is_ok() {
             let revision = newest_record.revision;
             return Err(format!(
                 "the authority already continues from its revision {revision}"
