@@ -42,3 +42,13 @@ A further independent model tester found two cases. While no row had a stored ti
 Totals at snapshots only can be too slow for a read, so their `as_of` is read between snapshots only once the agent has seen a stored one.
 
 **Tests.** Four in `hidden_debt`, of which one compares the book's time with a query after random changes and reloads. The former expected failure is `export_that_follows_a_snapshot_without_a_stored_as_of_is_not_replaced_by_an_earlier_one`.
+
+## Several exports
+
+A book has one `as_of`. If its mortgages are a week old, its cards can return from today's export to yesterday's without changing that. This is open, and `earlier_export_beside_a_still_earlier_one_is_refused` is the expected failure.
+
+| Option | Why not (none was built) |
+|---|---|
+| The greatest `as_of` never falls | It also falls when the newest loan is repaid, or between a job's `DELETE` and its `INSERT`. A bank that stores each booking's time would then be missing until its next booking. |
+| No loan's own `as_of` falls | It needs about 40 bytes a loan, kept through deletions, reloads and restarts, and a reused `loan_id` looks the same. |
+| One `as_of` for each `UNION` branch | It misses exports in one table, or in its partitions, and infers the exports from the view's shape. |

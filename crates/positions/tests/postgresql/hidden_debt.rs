@@ -619,3 +619,23 @@ fn as_of_that_changes_within_a_transaction_is_refused() {
         server.open_source(SNAPSHOTS).assert_balance(DEBTOR, DEBT);
     }
 }
+
+#[test]
+#[should_panic(expected = "an earlier export has hidden a debt")]
+fn earlier_export_beside_a_still_earlier_one_is_refused() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD exported_at timestamptz DEFAULT now() - interval '10 minutes';
+         UPDATE loans SET exported_at = now() - interval '5 hours' WHERE id = 3; {}",
+        derive_control("loans").replace("now()", "exported_at")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("DELETE FROM loans WHERE id = 2; UPDATE loans SET exported_at = now() - interval '2 hours' WHERE id = 1");
+    assert_ne!(
+        source.read_balance(DEBTOR),
+        Ok(400),
+        "an earlier export has hidden a debt"
+    );
+    source.assert_refused("give a correction a later as_of");
+}
