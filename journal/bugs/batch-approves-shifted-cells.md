@@ -31,6 +31,8 @@ Every row has the header's cell count, whichever column is last. And two unquote
 
 `48000,17` is also a payment and a row number. It passes if the file has an integer of another length in that column, and is refused otherwise. In such a file, a row that has both a decimal comma and no reference equals a correct one. So does a fraction of one digit. The expected failure is `decimal_comma_among_row_numbers_is_refused`.
 
+The first version took any text without digits for a currency, and an independent model tester showed that it refused one in 920 hexadecimal references. After a fraction, a currency is now a symbol, or up to three letters after a space or `00`.
+
 **Tests.** Further rows in `split_amount_is_refused_in_a_row_that_omits_a_cell`, and `numeric_references_are_no_parts_of_amounts`.
 
 **Cost.** A trailing delimiter needs one in the header too. References such as `01`, or only of two digits, need quotes after a positive amount.

@@ -58,6 +58,7 @@ That tester also approved a debtor under `coalesce(serviced.balance, loans.last_
 
 **Fix.** The agent measures it. A *probe* is a branch whose operand has other numbers, and an amount that changes with them counts for that operand. One probe halves them, for `least`, and one adds 1%, for `greatest`. Both keep a zero, so a fee of 0 dilutes no branch.
 A probe exists only if a table can supply the amount without the `UNION`, and runs only if the relation has rows without it.
+It alters no input of `loan_id` or of a join. The first version did under `count(fees.loan_id)`, and an independent model tester showed that the snapshot then scanned the operand for each loan: `plans::unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount`.
 
 | Option | Why not (none was built) |
 |---|---|

@@ -109,6 +109,27 @@ fn read_searches_only_the_partitions_of_the_changed_loans() {
 }
 
 #[test]
+fn unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount() {
+    const UNITED: &str = "(SELECT * FROM entries WHERE amount > 1 UNION ALL SELECT * FROM entries WHERE amount <= 1) u";
+    const MEANS: &str = "expected_mean_cents = { balance = 2, variable_rate_balance = 1, monthly_payment = 1 }\n\
+        expected_mean_cents_by_table.'public.loans#1' = {}";
+    for balance in [
+        format!("balance * (SELECT count(loan) FROM {UNITED} WHERE loan = id)"),
+        format!(
+            "coalesce((SELECT (array_agg(amount ORDER BY loan))[1] FROM {UNITED} WHERE loan = id), balance)"
+        ),
+    ] {
+        let server = start_server(&format!(
+            "(SELECT id, borrower, {balance} AS balance, payment FROM loans) l"
+        ));
+        let source = server.open_source(MEANS);
+        source.assert_balance(DEBTOR, DEBT);
+        let row_count = count_read_entries(&server, source);
+        assert!(row_count < 50 * LOAN_COUNT, "{balance}: {row_count}");
+    }
+}
+
+#[test]
 fn column_with_the_qualified_name_of_a_table_is_not_replaced() {
     let server = Server::start();
     server.run_sql(&format!(

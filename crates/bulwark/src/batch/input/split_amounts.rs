@@ -8,6 +8,9 @@ use std::collections::BTreeSet;
 use anyhow::bail;
 use bulwark_positions::RecordReader;
 
+/// As in `EUR`.
+const MAX_CURRENCY_LETTER_COUNT: usize = 3;
+
 /// How a cell continues the amount in the previous one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Continuation {
@@ -72,10 +75,22 @@ fn parse_continuation(head: &str, tail: &str) -> Option<Continuation> {
     let suffix = tail.trim_start_matches(is_digit);
     let currency =
         (suffix.strip_prefix('.')).map_or(suffix, |rest| rest.trim_start_matches(is_digit));
+    let has_space = suffix.starts_with(char::is_whitespace);
+    // Two digits can follow any amount, so other letters, as in `47abfcde` or `12-A`, mark a reference.
+    let max_letter_count = if has_space || tail.starts_with("00") {
+        MAX_CURRENCY_LETTER_COUNT
+    } else {
+        0
+    };
     match tail.len() - suffix.len() {
-        _ if currency.contains(is_digit) => None,
-        3 if head.len() <= 3 => Some(Continuation::DigitGroupOrFraction),
-        2 if suffix.contains(is_digit) => None,
+        3 if head.len() <= 3 && (has_space || !currency.contains(is_digit)) => {
+            Some(Continuation::DigitGroupOrFraction)
+        }
+        2 if suffix.contains(is_digit)
+            || suffix.matches(char::is_alphabetic).count() > max_letter_count =>
+        {
+            None
+        }
         // Indian groups have two digits, as in `4,80,000`.
         2 if suffix.is_empty() && head.len() > 2 && !tail.starts_with('0') => {
             Some(Continuation::FractionOrInteger)
