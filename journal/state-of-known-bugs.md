@@ -66,7 +66,7 @@ A script checked that each named test is in the source, and that it is marked as
 | SOURCE8 | An agent without a source ignored a switch | fixed | `agent_without_a_source_contributes_only_while_the_newest_book_is_empty`. [Entry](bugs/agent-without-source-ignores-switch.md). |
 | SOURCE9 | An `as_of` column hid replaced rows | fixed | `replaced_loans_need_a_confirmation_whatever_the_other_columns_have`. [Entry](bugs/as-of-column-hides-replaced-rows.md). |
 | SOURCE10 | A non-ASCII column counted as unnamed | fixed | `declaration_covers_no_column_with_another_name`. [Entry](bugs/column-name-counts-as-unnamed.md). |
-| SOURCE11 | A wrong unit in one `UNION` branch | open | Narrowed: `union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit`, `branch_beside_an_equal_fallback_has_its_own_means`. Text or JSON beside an equal fallback remains: `wrong_unit_of_text_beside_an_equal_fallback_is_refused` (xfail). [Entry](bugs/postgresql-unit-of-one-branch.md). |
+| SOURCE11 | A wrong unit in one `UNION` branch | open | Narrowed: `union_that_reaches_an_amount_in_any_way_is_refused_only_with_a_wrong_unit`, `branch_beside_an_equal_fallback_has_its_own_means`. Some equal fallbacks remain: `wrong_unit_that_an_earlier_operand_repeats_is_refused` (xfail), `wrong_unit_of_text_beside_an_equal_fallback_is_refused` (xfail). [Entry](bugs/postgresql-unit-of-one-branch.md). |
 | SOURCE12 | A numeric ID was cast to text | fixed | `numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower`. [Entry](bugs/postgresql-numeric-id-cast-to-text.md). |
 | SOURCE13 | Two revisions read two borrowers | fixed | `id_that_another_revision_can_read_as_another_borrower_is_refused`. [Entry](bugs/two-revisions-read-two-borrowers.md). |
 | SOURCE14 | A round ID failed nearby IDs | no fix | Fixed for three significant digits: `id_that_can_be_scientific_notation_is_unreadable_and_fails_no_other_borrower`. A correct ID with six equals a rounded one: `correct_id_with_six_significant_digits_fails_no_nearby_id` (xfail). [Entry](bugs/round-id-fails-nearby-ids.md). |

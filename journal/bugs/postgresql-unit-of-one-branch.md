@@ -70,3 +70,9 @@ It alters no input of `loan_id` or of a join. The first version did under `count
 **Tests.** The former expected failure `wrong_unit_of_a_branch_whose_fallback_has_the_same_amounts_is_refused`, and `branch_beside_an_equal_fallback_has_its_own_means`, with eight shapes. `union_that_every_loan_needs_is_not_read_with_other_numbers` guards inner joins.
 
 **Cost.** Two more reads of the relation for each operand of an outer-joined `UNION`. A correct view of that kind needs its products' means, and is refused if 1% more overflows a type. Only numeric columns are altered, so an amount that a `UNION` supplies as text or JSON still counts for its equal fallback: no alteration of those is valid for every parser. The expected failure is `wrong_unit_of_text_beside_an_equal_fallback_is_refused`.
+
+**What stays open.** An independent model tester then hid the unit in two more ways.
+
+- The fallback is an earlier operand of the same `UNION`, under `DISTINCT ON`, and wins the tie. The expected failure is `wrong_unit_that_an_earlier_operand_repeats_is_refused`.
+  Probes of all operands were not built. They would triple the reads of every plain `UNION`, and move each joint loan to its branch of co-borrowers, whose rows change too. Writing the fallback last avoids the bug.
+- Under `CASE WHEN abs(s.balance - l.balance) < 100 THEN s.balance ELSE l.balance END`, both probes select the fallback. A smaller alteration would be lost in a view that rounds.

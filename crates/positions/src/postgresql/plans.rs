@@ -48,7 +48,8 @@ impl Plan {
         self.relation_name.is_some() || self.children.iter().any(Self::reads_table)
     }
 
-    /// Returns whether a table is read again for each row of a subquery's caller, or of a large table. It uses no
+    /// Returns whether a table is read again for each row of a subquery's caller, or of a large table. A small,
+    /// materialized one does not count. It uses no
     /// estimate of the rows that pass a condition, since that can be 5 for a whole book.
     fn repeats_scan(&self) -> bool {
         let has_large_outer = (self.children.iter()).any(|child| {
@@ -59,7 +60,8 @@ impl Plan {
                 "SubPlan" => !(self.filter).contains(&format!("hashed {})", child.subplan_name)),
                 "Inner" => {
                     self.node_type == "Nested Loop"
-                        && child.node_type != "Materialize"
+                        && (child.node_type != "Materialize"
+                            || child.total_cost > MAX_SMALL_TABLE_COST)
                         && has_large_outer
                 }
                 _ => false,

@@ -109,6 +109,24 @@ fn read_searches_only_the_partitions_of_the_changed_loans() {
 }
 
 #[test]
+fn snapshot_of_two_underestimated_tables_joins_them_by_an_index() {
+    let server = start_server(
+        "(SELECT id, borrower, amount AS balance, payment FROM loans JOIN entries ON loan = id
+          WHERE upper(borrower) = borrower AND payment * 0 = 0 AND amount * 0 = 0 AND amount * 0 + 1 = 1) l",
+    );
+    // For two estimated rows in each table, a loop over a materialized table is the cheapest plan without indexes.
+    server.run_sql(
+        "ALTER ROLE bulwark SET enable_hashjoin = off; ALTER ROLE bulwark SET enable_mergejoin = off;
+         UPDATE pg_class SET reltuples = 80000 WHERE relname IN ('loans', 'entries')",
+    );
+    let source = server.open_source(SNAPSHOTS);
+    source.assert_balance(DEBTOR, DEBT);
+    count_read_entries(&server, source);
+    let query = "SELECT sum(idx_scan) > 1000 FROM pg_stat_user_tables WHERE relname IN ('loans', 'entries')";
+    assert_eq!(server.run_sql(query), "t");
+}
+
+#[test]
 fn unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount() {
     const UNITED: &str = "(SELECT * FROM entries WHERE amount > 1 UNION ALL SELECT * FROM entries WHERE amount <= 1) u";
     const MEANS: &str = "expected_mean_cents = { balance = 2, variable_rate_balance = 1, monthly_payment = 1 }\n\

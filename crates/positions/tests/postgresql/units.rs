@@ -593,6 +593,18 @@ fn wrong_unit_of_text_beside_an_equal_fallback_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "SOURCE11: an earlier operand has hidden a wrong unit")]
+fn wrong_unit_that_an_earlier_operand_repeats_is_refused() {
+    let statements =
+        format!("{ADD_CARDS}; UPDATE loans SET balance = 4000, payment = 40 WHERE id <= 10");
+    let rows = "SELECT DISTINCT ON (id) id, borrower, balance, payment
+        FROM (SELECT *, 2 AS priority FROM loans UNION ALL SELECT *, 1 FROM cards) u ORDER BY id, priority";
+    let error = check_rows(&statements, rows)
+        .expect_err("SOURCE11: an earlier operand has hidden a wrong unit");
+    assert_contains(&error, "may have another unit");
+}
+
+#[test]
 fn union_that_every_loan_needs_is_not_read_with_other_numbers() {
     let server = start_united_server(100);
     let rows = "(SELECT id, borrower, least(balance, cap) AS balance, payment FROM loans
