@@ -134,7 +134,7 @@ A script checked that each named test is in the source, and that it is marked as
 | LOAD8 | A review drained its group | fixed | `background_rows_keep_the_reserve_of_their_only_group`. [Entry](bugs/review-drains-its-only-group.md). |
 | LOAD9 | A backlog costs small banks their checks | open | The model passes `backlog_with_long_timeouts_costs_a_small_bank_nothing`, and the script fails on a busy host. No expected failure. [Entry](bugs/backlog-refuses-short-timeouts.md). |
 | LOAD10 | An idle shard refuses short timeouts | open | `test_idle_shard_admits_checks_with_a_short_timeout` (xfail). [Entry](bugs/backlog-refuses-short-timeouts.md). |
-| TOOL1 | `batch` approved on shifted cells | fixed | `split_amount_is_refused_in_a_row_that_omits_a_cell`. A row that equals a correct one has no fix: `decimal_comma_among_row_numbers_is_refused` (xfail). [Entry](bugs/batch-approves-shifted-cells.md). |
+| TOOL1 | `batch` approved on shifted cells | open | Narrowed: `split_amount_is_refused_in_a_row_that_omits_a_cell`. A decimal comma that looks like a row number stays, as a trade-off: `decimal_comma_among_row_numbers_is_refused` (xfail). [Entry](bugs/batch-approves-shifted-cells.md). |
 | TOOL2 | `batch` dropped rows and results | fixed | `error_names_the_line_and_the_column`, `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-drops-rows-and-results.md). |
 | TOOL3 | `batch` gave up on rows | fixed | `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-gives-up-on-rows.md). |
 | TOOL4 | `batch` aborted on a closed pipe | fixed | `test_closed_output_pipe_does_not_abort_the_command`. [Entry](bugs/batch-aborts-on-closed-pipe.md). |

@@ -29,7 +29,7 @@ That also refused a correct amount before a cell such as `550e8400`, and still p
 
 Every row has the header's cell count, whichever column is last. And two unquoted cells are refused if all of their text reads as one amount: digits, the comma, a group or a fraction of two digits, and at most a currency without digits. That replaces the rules for prefixes and suffixes.
 
-`48000,17` is also a payment and a row number. It passes if the file has an integer of another length in that column, and is refused otherwise. In such a file, a row that has both a decimal comma and no reference equals a correct one. So does a fraction of one digit. The expected failure is `decimal_comma_among_row_numbers_is_refused`.
+`48000,17` is also a payment and a row number. It passes if the file has an integer of another length in that column, and is refused otherwise. In such a file, a row that has both a decimal comma and no reference equals a correct one. So does a fraction of one digit. Both stay open as a trade-off: refusing them would refuse every file with unquoted row numbers after an amount. The expected failure is `decimal_comma_among_row_numbers_is_refused`.
 
 The first version took any text without digits for a currency, and an independent model tester showed that it refused one in 920 hexadecimal references. After a fraction, a currency is now a symbol, or up to three letters after a space or `00`.
 
