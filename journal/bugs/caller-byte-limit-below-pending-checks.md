@@ -6,7 +6,7 @@
 
 **Cause.** An agent can have 12,288 pending checks. A submission to 128 banks has up to 4,631 bytes, so the byte limit could come first, at about 7,200.
 
-**Fix.** The limit is 5 KiB for each call that a link can have in progress.
+**Fix.** The limit is 5 KiB for each call that a link can have in progress. That leaves each of the 12,288 checks about 2 KiB for a hold's entry, whose own limit is 4 KiB. Larger entries are not covered.
 
 **Test.** `byte_limit_of_a_caller_holds_the_longest_submission_for_each_call` fails without the fix. The 503 was not reproduced on processes.
 

@@ -39,3 +39,8 @@ Each hash is stored beside its complement, so the union of two filters is still 
 **Tests.** `fence_covers_no_other_borrower_with_the_same_reduced_key` was an expected failure. `borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence`, `filter_shows_each_format_that_differs_from_the_callers` and `filter_of_release_28eb9ef9_keeps_its_keys_in_a_union` cover the other direction. The tester's script fails without the fix, and passes with it.
 
 **Cost.** A fence has 2,056 bytes instead of 1,024, and so holds as many budgets as before. A fence from other schemes still covers similar IDs, since a revision can have made one the other.
+
+## A fence of 28eb9ef9 was void after a new template
+
+Another model tester got a fourth verdict of three that way, since such a fence has only the former key. It now counts as having every format, and a fence from other schemes is also tested for the keys that the borrower had under fewer templates.
+The test is `fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template`, which was not run without the fix. The tester's script passes. By reading, such a fence is still void if the template that gave its key is removed before the siblings have met.

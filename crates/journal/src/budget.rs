@@ -94,14 +94,15 @@ impl BudgetKeys {
     }
 
     /// Returns whether a fence of `fenced_keys` covers the budget. Similar IDs share a reduced key, so that counts
-    /// only if the fence has a key from other schemes.
+    /// only if the fence has a key from other schemes. So do the former keys, which alone a fence of 28eb9ef9 can have.
     pub(crate) fn is_fenced_by(&self, fenced_keys: &KeyFilter) -> bool {
         let mut reduced_keys = [&self.reduced_key]
             .into_iter()
             .chain(&self.former_reduced_keys);
         fenced_keys.contains(&self.key)
             || fenced_keys.has_other_format(self.format_hash.unwrap_or_default())
-                && reduced_keys.any(|key| fenced_keys.contains(&tag_reduced_key(key)))
+                && (reduced_keys.any(|key| fenced_keys.contains(&tag_reduced_key(key)))
+                    || (self.inherited_keys.iter()).any(|key| fenced_keys.contains(key)))
     }
 
     fn get_cost(&self) -> Cost {

@@ -34,7 +34,7 @@ use crate::{
 /// One thread serves about 15,000 jobs/s. See `journal/ledger-throughput.md`.
 const CLIENT_THREAD_COUNT: usize = 2;
 /// The most request bytes of one caller in progress. A further call ends as unanswered, which its caller must take
-/// for an unknown outcome. So this holds the longest submission for each call that a link can have in progress.
+/// for an unknown outcome. So this holds the longest submission without a hold for each call that a link can have in progress.
 const MAX_CALLER_BYTES: usize = MAX_CALL_COUNT * (5 << 10);
 /// Signatures are a third of the leader's work. A report with this many is verified on a thread of
 /// its own, which pays for the two thread switches. See `journal/ledger-throughput.md`.

@@ -3,7 +3,10 @@
 use std::fs;
 
 use bulwark_journal::{Denial, Query, Release, request_loss_acceptance};
-use bulwark_types::{ids::ShardId, sibling_register::SiblingRegister};
+use bulwark_types::{
+    ids::ShardId,
+    sibling_register::{KeyFilter, SiblingRegister},
+};
 
 use crate::support::*;
 
@@ -1028,4 +1031,24 @@ fn borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence() {
     bank.restart_agent(0);
     bank.settle();
     assert_eq!(count_grants(&mut bank, 0), 0);
+}
+
+#[test]
+fn fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_revised_budget(1, 1), 3);
+    bank.agents[1].journal = None;
+    // That release had only the budget's key, in half as many bytes.
+    let former_key = build_revised_query(1, 0).keys.key;
+    let mut filter = KeyFilter::default();
+    filter.insert(&former_key, 0);
+    let bytes = (0..1024).map(|index| filter.0[index] | filter.0[index + 1024]);
+    bank.registers[0].rows.get_mut(&1).unwrap().fenced_keys = KeyFilter(bytes.collect());
+    bank.restart_agent(0);
+    bank.settle();
+    let mut query = build_revised_query(2, 1);
+    query.keys.inherited_keys = vec![former_key];
+    assert!(!bank.request_contribution(0, query));
+    assert_eq!(bank.exhaust_budget(0, 2), 2);
 }
