@@ -562,13 +562,13 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## The ledger and its clocks
 
-- [Deadlines were too long after the restart of a shard whose time is ahead](restart-with-lead-lengthens-deadlines.md)
-- [On slow disks, the loss of the leader repeated elections for up to 9 s](slow-disks-repeat-elections.md)
+- [The leader encoded its whole snapshot for each page of an archive](archive-page-encodes-snapshot.md)
 - [A step of one replica's clocks stopped ledger time (RESULT1)](clock-step-freezes-ledger-time.md)
 - [Corrected clocks left a shard frozen](corrected-clocks-freeze-shard.md)
 - [KL8: after a power loss, damage to the last frame loses it without notice](damaged-last-frame-is-undetected.md)
 - [A job that had read as 404 was returned again](deleted-job-reappears.md)
 - [A deposed leader returned a deleted job](deposed-leader-returns-deleted-job.md)
+- [KS17: eight clients could fill a follower's relay link](eight-clients-fill-relay-link.md)
 - [Two candidates blocked each other after an exclusion](election-duel-after-exclusion.md)
 - [A request to an excluded replica kept the leader from purging its log](excluded-replica-delays-purge.md)
 - [A leader excluded the follower that its commits needed](exclusion-counts-stalled-followers.md)
@@ -582,12 +582,12 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A replica with a hung disk blocked the restarts of others](hung-disk-is-never-excluded.md)
 - [An idle shard took its idle time for a job's delay](idle-time-counts-as-delay.md)
 - [An interrupted catch-up forgot a key](interrupted-catch-up-forgets-a-key.md)
-- [A recovery that lost nothing cut a bank's budgets to a fixed share](lossless-recovery-cuts-budgets.md)
-- [The leader encoded its whole snapshot for each page of an archive](archive-page-encodes-snapshot.md)
 - [A live job that a recovery keeps expires if it had its budget's last unit](kept-job-is-charged-as-new-query.md)
+- [Every check expires after the stop of a shard whose clocks have stepped back (open)](lagging-ledger-time-expires-checks.md)
 - [Hung disk reads at the leader stopped the shard (HANG9)](leader-with-stalled-reads.md)
 - [A leader that could commit nothing kept leading](leader-without-commits-keeps-leading.md)
 - [LEAK16: `ledger init` leaves a replica's data readable by every local user](ledger-init-data-world-readable.md)
+- [A recovery that lost nothing cut a bank's budgets to a fixed share](lossless-recovery-cuts-budgets.md)
 - [LOSS15: a flipped bit in a manifest aborted every start](manifest-bit-aborts-process.md)
 - [LOSS2: a flipped bit in a manifest hid finished jobs](manifest-bit-flip-loses-jobs.md)
 - [A new leader overfilled its window, and refused a small bank (partly open)](new-leader-overfills-its-window.md)
@@ -597,9 +597,11 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A power loss dropped the terminal store](power-loss-drops-terminal-store.md)
 - [LOSS7: a rebuilt replica declared itself corrupt](pruned-gap-destroys-survivor.md)
 - [LOSS3: one replica on another shard's directory overwrote all five](replica-accepts-foreign-data.md)
+- [Deadlines were too long after the restart of a shard whose time is ahead](restart-with-lead-lengthens-deadlines.md)
 - [An agent stopped answering for one shard](seen-entry-lock-stops-agent.md)
 - [While a rollback was reported, a sibling gave a lost job's key a second job](sibling-repeats-lost-job-despite-report.md)
 - [The correction of a leader's clock moved ledger time](slewed-leader-moves-ledger-time.md)
+- [On slow disks, the loss of the leader repeated elections for up to 9 s](slow-disks-repeat-elections.md)
 - [A leader with a slow outbound link handed over late](slow-leader-hands-over-late.md)
 - [A leader that had missed a revision deleted jobs](stale-leader-deletes-retained-jobs.md)
 - [LOSS16: clients never found the leader of a recovered shard](stale-leader-hint.md)
@@ -608,7 +610,6 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Two superseded replicas blocked each other's recovery](superseded-replicas-deadlock.md)
 - [A recovery from a cut-off leader gave a job a second result](uncommitted-tail-changes-result.md)
 - [One bank's stalled or slow storage failed all banks' checks](unmeasured-storage-waits.md)
-- [KS17: eight clients could fill a follower's relay link](eight-clients-fill-relay-link.md)
 - [A leader that nobody could connect to kept leading (HANG8)](unreachable-leader-keeps-leading.md)
 - [LOSS20: an unreadable block was never rebuilt](unreadable-block-is-never-rebuilt.md)
 - [One unreadable block of a segment keeps the bank missing, and ends the audit export](unreadable-segment-block.md)

@@ -130,6 +130,39 @@ def test_suspended_agent_shortens_no_deadline(
             raise KnownBugError(f"job {job.job_id} has {timeout_ms:.0f} ms, expected {TIMEOUT_MS}")
 
 
+@pytest.mark.xfail(
+    raises=KnownBugError, reason="journal/bugs/lagging-ledger-time-expires-checks.md"
+)
+def test_checks_succeed_after_the_stop_of_a_shard_whose_clocks_stepped_back(tmp_path: Path) -> None:
+    timeout_ms = 5000
+
+    async def stop_shard(run: Run) -> None:
+        controls, replicas = await soak.load_shim(run), run.cluster.list_processes("ledger:")
+        for replica in replicas:
+            controls[replica].clock_offset_ms = -120_000
+        await asyncio.sleep(3)
+        await stop_processes(replicas)
+        await asyncio.sleep(2 * timeout_ms / 1000)
+        for replica in replicas:
+            replica.restart()
+        await run.faults.wait_for_recovery(run.cluster.processes)
+        await run.generate_plain_load(1)
+        await run.drain()
+
+    binary = Path(os.environ["BULWARK_BINARY"])
+    options = Options(binary, tmp_path, 1, 2, 5, timeout_ms=timeout_ms, max_audit_round_count=1)
+    history = History(asyncio.run(record_run(options, stop_shard)))
+    results = [(job, result.document) for job, result in history.list_results()]
+    assert results
+    if all(
+        document["state"] == "expired" and job.deadline < job.submitted_at
+        for job, document in results
+    ):
+        message = f"all {len(results)} checks have expired, with deadlines before their submissions"
+        raise KnownBugError(message)
+    assert any(document["state"] == "succeeded" for _, document in results)
+
+
 def test_verdicts_come_from_current_books(tmp_path: Path) -> None:
     history = record_short_run(
         tmp_path, scenarios.run_with_book_changes, duration=12, max_audit_round_count=2
