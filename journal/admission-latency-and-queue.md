@@ -117,11 +117,28 @@ The first window has one special case instead of two. Six rows for every group w
 On seeds 301 to 310, nearly the final code met the requirements on late jobs of the overload and recovery tests with seven seeds. The others had 3% late after a fivefold slowdown of the leader's link (twice), 1.01% on a shard of 4 jobs/s, and 0.21% with two agents.
 Five seeds had bursts whose rates differed by 5 to 7.5%. The scheduler has not become smaller.
 
+## Measured latency, and the scheduler's size
+
+The followers now [measure the network and the disks](bugs/higher-latency-collapses-window.md#a-gradual-rise), which ended two regressions. That replaced less than was hoped, since they see neither the agents nor the workers.
+Each of these rules was then switched off alone, on seed 1 of the model:
+
+| Rule | New misses without it | Kept |
+|---|---|---|
+| Growth at an equal delay is latency | 6, with 14% of the capacity unused beside a slow bank | Yes |
+| Resumed rows prove the lasting rate, and a short lease ends a stall | 6, with up to 25% refused | Yes |
+| New triples wait for their group's batch | 5, with bursts whose rates differ by 27% | Yes |
+| A row needs the time of a full batch | 10% late on a very slow shard | Yes |
+| The latency is bounded by six round trips | One late 429 | Yes |
+| A slow flight of two rows is latency | None | Yes: a window of one row cannot be halved |
+| A stall's commit is no sample | None | Yes: it was not tried on processes |
+| A steady shard's window grows by its suspended rows' time | None | No |
+
+The scheduler has 2,861 lines instead of 3,098, and no further constant. Only that last rule is less logic. The rest is shorter code, such as derived defaults and fields instead of getters. Its larger part left all 491 results of one seed equal.
+
 ## Not solved
 
 | Case | Cause |
 |---|---|
-| A cold shard with an fsync of 300 ms loses 4 to 24% of 15 s at the peak, nearly all in the first 4 s | A round takes 1.2 s, and the window only doubles. A larger first window makes a shard of low capacity late. |
 | Late 429s at the start of a fourfold overload, at 35 ms or with two agents | The capacity shows only after three rounds. Refusing sooner also refuses a cold start below the capacity. |
 | A saturated agent keeps up to 0.9 s in its queue | Its delay counts as the slowest bank's. A smaller allowance costs a slow bank over 10% of the goodput. |
 | A submitter's own full link, and the spare capacity of reviews | Unchanged |

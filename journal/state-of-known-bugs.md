@@ -132,7 +132,7 @@ A script checked that each named test is in the source, and that it is marked as
 | LOAD6 | A burst with long timeouts was refused | fixed | `burst_with_a_long_timeout_outlasts_a_short_pause_of_the_workers`. [Entry](bugs/short-forecast-refuses-long-timeouts.md). |
 | LOAD7 | A repeat inherited a refusal | fixed | `test_repeat_gets_its_own_time_for_a_slow_bank`. [Entry](bugs/repeat-inherits-timeout.md). |
 | LOAD8 | A review drained its group | fixed | `background_rows_keep_the_reserve_of_their_only_group`. [Entry](bugs/review-drains-its-only-group.md). |
-| LOAD9 | A backlog costs small banks their checks | open | The model passes `backlog_with_long_timeouts_costs_a_small_bank_nothing`, and the script fails on a busy host. No expected failure. [Entry](bugs/backlog-refuses-short-timeouts.md). |
+| LOAD9 | A backlog costs small banks their checks | open | `backlog_with_long_timeouts_costs_a_small_bank_nothing` passes. Busy hosts remain: `backlog_on_busy_hosts_costs_a_small_bank_nothing` (xfail). [Entry](bugs/backlog-refuses-short-timeouts.md). |
 | LOAD10 | An idle shard refuses short timeouts | open | `test_idle_shard_admits_checks_with_a_short_timeout` (xfail). [Entry](bugs/backlog-refuses-short-timeouts.md). |
 | TOOL1 | `batch` approved on shifted cells | open | Narrowed: `split_amount_is_refused_in_a_row_that_omits_a_cell`. A decimal comma that looks like a row number stays, as a trade-off: `decimal_comma_among_row_numbers_is_refused` (xfail). [Entry](bugs/batch-approves-shifted-cells.md). |
 | TOOL2 | `batch` dropped rows and results | fixed | `error_names_the_line_and_the_column`, `test_rerun_keeps_every_result_and_repeats_an_incomplete_one`. [Entry](bugs/batch-drops-rows-and-results.md). |
@@ -212,14 +212,14 @@ A script checked that each named test is in the source, and that it is marked as
 | KD4 | Checks expire on full ledger links | open | `test_admitted_jobs_meet_the_default_timeout_on_full_ledger_links` (xfail). [Entry](bugs/full-ledger-links-expire-checks.md). |
 | KD5 | Checks expire on full worker links | open | The evictions are fixed: `uniformly_full_links_evict_nobody`. Expiries remain: `test_admitted_jobs_meet_the_default_timeout_on_full_worker_links` (xfail). [Entry](bugs/slow-worker-links-expire-jobs.md). |
 | KD6 | A lossy member keeps its seat | open | `lossier_members_of_a_lossy_network_are_replaced_and_return` (xfail). [Entry](bugs/lossy-member-keeps-seat.md). |
-| KD7 | A loss of capacity makes jobs late | open | `admitted_jobs_survive_a_loss_of_capacity` passes with its seed, and fails with others. No expected failure. [Entry](bugs/capacity-loss-expires-jobs.md). |
+| KD7 | A loss of capacity makes jobs late | open | `admitted_jobs_survive_a_loss_of_capacity` passes with its seed. Another fails: `admitted_jobs_survive_a_loss_of_capacity_with_any_seed` (xfail). [Entry](bugs/capacity-loss-expires-jobs.md). |
 | KD8 | Issued keys miss 99% after a shard's outage | open | No attempt, no rerun and no expected failure. [Entry](shard-outage.md). |
 | KD9 | Three lost leases expire a job | open | `job_is_leased_after_three_losses_of_triples` (xfail). [Entry](bugs/job-uses-up-its-leases.md). |
 | KD10 | A saturated leader blamed healthy banks | fixed | `delay_that_all_banks_share_blames_none_of_them`. [Entry](bugs/saturated-leader-blames-banks.md). |
 | KD11 | A bank gets a fifth of its own full link | open | `bank_with_a_slow_link_is_limited_to_what_it_carries` (xfail). [Entry](admission-latency-and-queue.md#not-solved). |
 | KD12 | Goodput fell under overload on 400 workers | open | The scheduler was replaced, and 12,000/s offered gave 7,150 to 8,070/s. The two loads were not compared again. No expected failure. [Entry](speed-runs.md). |
 | KD13 | A slow bank cost throughput unnoticed | fixed | `slow_bank_costs_latency_and_no_goodput`. [Entry](admission-latency-and-queue.md#causes-instead-of-thresholds). |
-| KD14 | Refusals below the capacity | open | The model's three cases pass with their seed, as in `nothing_is_refused_near_the_capacity`. Other seeds miss, without an expected failure. [Entry](admission-latency-and-queue.md#seeds-that-nothing-was-tuned-on). |
+| KD14 | Refusals below the capacity | open | The model's three cases pass with their seed, as in `nothing_is_refused_near_the_capacity`. Other seeds miss: `failover_refuses_nothing_at_the_peak_with_any_seed` (xfail). [Entry](admission-latency-and-queue.md#seeds-that-nothing-was-tuned-on). |
 | KD15 | Late 429s at the start of an overload | open | `overload_of_a_slow_shard_on_a_slow_network_is_refused` (xfail), `overload_of_a_fast_shard_with_two_agents_is_refused` (xfail). [Entry](admission-latency-and-queue.md#not-solved). |
 | KD16 | A busy agent's pause failed checks | fixed | `saturated_agent_that_is_paused_after_slow_heartbeats_fails_no_later_check`, in the model only. [Entry](bugs/saturated-agent-stops.md). |
 | KD17 | A suspended agent shortens deadlines | open | Shortened to one round trip: `test_suspended_agent_shortens_no_deadline` (xfail). [Entry](bugs/suspended-agent-shortens-deadlines.md). |

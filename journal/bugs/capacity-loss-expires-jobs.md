@@ -1,6 +1,6 @@
 # HANG28: a sudden loss of capacity expires admitted jobs
 
-Since [the new window](../admission-latency-and-queue.md), seed 1 of the model meets the 1%. Other seeds miss it, with up to 2.6% late.
+Since [the new window](../admission-latency-and-queue.md), seed 1 of the model meets the 1%. Other seeds miss it, with up to 4.9% late: `admitted_jobs_survive_a_loss_of_capacity_with_any_seed` is expected to fail.
 
 **Found by** a model's measurements.
 

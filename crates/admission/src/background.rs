@@ -18,7 +18,7 @@ pub struct ForegroundDelay {
     minimums_ms: [f64; 2],
     period_start: Option<Timestamp>,
     /// When a background row has last started beside another row.
-    released_at: Timestamp,
+    pub released_at: Timestamp,
     /// When `delay_ms` could last rise.
     measured_at: Timestamp,
 }
@@ -36,10 +36,6 @@ impl ForegroundDelay {
         if now.get_ms_since(self.released_at) as f64 >= 2.0 * delay_ms + BACKGROUND_PAUSE_MS {
             (self.delay_ms, self.measured_at) = (self.minimums_ms[0].min(self.minimums_ms[1]), now);
         }
-    }
-
-    pub fn record_release(&mut self, now: Timestamp) {
-        self.released_at = now;
     }
 
     /// Returns the blocks that may be in flight, at a measured `rate` and with a shortest delay of `min_ms`.

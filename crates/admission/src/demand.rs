@@ -1,6 +1,6 @@
 //! What the scheduler knows of a row.
 
-use std::ops::{Add, Sub};
+use std::ops::Add;
 
 use bulwark_types::{
     ids::{BankId, GroupId},
@@ -83,33 +83,33 @@ pub struct Amount {
     pub block_count: u64,
 }
 
+impl Amount {
+    /// Returns `row_count` rows of `row_block_count` blocks each.
+    pub fn new(row_count: u64, row_block_count: u64) -> Self {
+        Self {
+            row_count,
+            block_count: row_count * row_block_count,
+        }
+    }
+
+    /// Applies `operation` to both counts.
+    pub fn combine_with(&mut self, other: Self, operation: fn(u64, u64) -> u64) {
+        self.row_count = operation(self.row_count, other.row_count);
+        self.block_count = operation(self.block_count, other.block_count);
+    }
+}
+
 impl From<&RowDemand> for Amount {
     fn from(demand: &RowDemand) -> Self {
-        Self {
-            row_count: 1,
-            block_count: demand.block_count,
-        }
+        Self::new(1, demand.block_count)
     }
 }
 
 impl Add for Amount {
     type Output = Self;
 
-    fn add(self, other: Self) -> Self {
-        Self {
-            row_count: self.row_count + other.row_count,
-            block_count: self.block_count + other.block_count,
-        }
-    }
-}
-
-impl Sub for Amount {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self {
-            row_count: self.row_count - other.row_count,
-            block_count: self.block_count - other.block_count,
-        }
+    fn add(mut self, other: Self) -> Self {
+        self.combine_with(other, Add::add);
+        self
     }
 }

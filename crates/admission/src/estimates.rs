@@ -11,6 +11,11 @@ pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
     (-(elapsed_ms as f64) / time_constant_ms).exp()
 }
 
+/// The same from `time` until `now`.
+fn compute_weight(time: Timestamp, time_constant_ms: f64, now: Timestamp) -> f64 {
+    compute_decay(now.get_ms_since(time), time_constant_ms)
+}
+
 /// The results of one group. Sums decay exponentially, and rates are in blocks per millisecond.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StageRate {
@@ -50,10 +55,6 @@ impl StageRate {
             decay * self.weighted_duration_ms + block_count * duration_ms as f64;
     }
 
-    fn compute_weight(&self, time_constant_ms: f64, now: Timestamp) -> f64 {
-        compute_decay(now.get_ms_since(self.last_result_at), time_constant_ms)
-    }
-
     /// Returns when the lease of the last result was granted.
     pub(super) fn get_last_start(&self) -> Timestamp {
         self.last_result_at.subtract_ms(self.last_duration_ms)
@@ -66,21 +67,23 @@ impl StageRate {
 
     /// Returns the mean duration of the recent rows.
     pub(super) fn compute_duration_ms(&self, now: Timestamp) -> f64 {
-        self.compute_weight(MEMORY_MS, now) * self.weighted_duration_ms / self.block_count.max(1.0)
+        let weight = compute_weight(self.last_result_at, MEMORY_MS, now);
+        weight * self.weighted_duration_ms / self.block_count.max(1.0)
     }
 
     /// Returns the rate while the group had work. That is a lower bound on its capacity: idle time does not lower it,
     /// and slow rows that finish together do not raise it.
     pub(super) fn compute_service_rate(&self, now: Timestamp) -> f64 {
-        self.compute_weight(PROOF_MS, now) * self.block_count / self.busy_ms.max(1.0)
+        compute_weight(self.last_result_at, PROOF_MS, now) * self.block_count
+            / self.busy_ms.max(1.0)
     }
 }
 
 /// The recent, the shortest and the longest value of a delay. Each is 0 before the first sample.
 #[derive(Default)]
 pub struct Delay {
-    recent_ms: f64,
-    min_ms: f64,
+    pub recent_ms: f64,
+    pub min_ms: f64,
     /// The longest recent sample, with exponential decay.
     peak_ms: f64,
     sampled_at: Option<Timestamp>,
@@ -89,14 +92,13 @@ pub struct Delay {
 impl Delay {
     pub fn add_sample(&mut self, delay_ms: f64, now: Timestamp) {
         self.peak_ms = self.get_peak_ms(now).max(delay_ms);
-        (self.recent_ms, self.min_ms) = match self.sampled_at.replace(now) {
-            Some(time) => {
-                let decay = compute_decay(now.get_ms_since(time).max(1), DELAY_SMOOTHING_MS);
-                let recent_ms = delay_ms + decay * (self.recent_ms - delay_ms);
-                (recent_ms, self.min_ms.min(delay_ms))
-            }
-            None => (delay_ms, delay_ms),
+        let Some(time) = self.sampled_at.replace(now) else {
+            (self.recent_ms, self.min_ms) = (delay_ms, delay_ms);
+            return;
         };
+        let decay = compute_decay(now.get_ms_since(time).max(1), DELAY_SMOOTHING_MS);
+        self.recent_ms = delay_ms + decay * (self.recent_ms - delay_ms);
+        self.min_ms = self.min_ms.min(delay_ms);
     }
 
     /// Forgets all but the shortest sample.
@@ -104,28 +106,15 @@ impl Delay {
         (self.recent_ms, self.peak_ms) = (self.min_ms, self.min_ms);
     }
 
-    pub fn get_recent_ms(&self) -> f64 {
-        self.recent_ms
-    }
-
-    fn compute_weight(&self, time_constant_ms: f64, now: Timestamp) -> f64 {
-        let elapsed_ms = now.get_ms_since(self.sampled_at.unwrap_or_default());
-        compute_decay(elapsed_ms, time_constant_ms)
-    }
-
     pub fn get_peak_ms(&self, now: Timestamp) -> f64 {
-        self.compute_weight(MEMORY_MS, now) * self.peak_ms
-    }
-
-    pub fn get_min_ms(&self) -> f64 {
-        self.min_ms
+        compute_weight(self.sampled_at.unwrap_or_default(), MEMORY_MS, now) * self.peak_ms
     }
 
     /// Returns the delay behind `queue_ms` of work. It is the shortest one on an idle shard, and even that is forgotten, so
     /// a slow sample cannot refuse the rows that would replace it.
     pub fn predict_ms(&self, queue_ms: f64, now: Timestamp) -> f64 {
-        let min_ms = self.compute_weight(PROOF_MS, now) * self.min_ms.min(MAX_TARGET_MS);
-        self.recent_ms.min(min_ms + queue_ms)
+        let weight = compute_weight(self.sampled_at.unwrap_or_default(), PROOF_MS, now);
+        (self.recent_ms).min(weight * self.min_ms.min(MAX_TARGET_MS) + queue_ms)
     }
 
     /// Returns the margin for `delay_ms`, on the part that exceeds the shortest delay.

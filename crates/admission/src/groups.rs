@@ -57,15 +57,13 @@ impl GroupLoad {
     /// left than its timeout gives it, so only the others need the time of the slowest flight.
     pub fn compute_required_ms<K>(&self, row: &QueuedRow<K>, now: Timestamp) -> f64 {
         let has_waited = now >= row.demand.received_at.add_ms(REVIEW_MS);
-        self.required_ms
-            .max(f64::from(has_waited) * self.overload_ms)
+        (self.required_ms).max(f64::from(has_waited) * self.overload_ms)
     }
 
     /// Returns the time that a row of `demand` needs from its lease, by the same rule.
     pub fn compute_lease_ms(&self, demand: &RowDemand, now: Timestamp) -> f64 {
         let has_waited = now >= demand.received_at.add_ms(REVIEW_MS);
-        self.lease_ms
-            .max(f64::from(has_waited) * self.overload_lease_ms)
+        (self.lease_ms).max(f64::from(has_waited) * self.overload_lease_ms)
     }
 
     /// Returns the used fraction of the full stock.
@@ -83,8 +81,6 @@ pub struct ShardLoad {
     pub groups: Vec<GroupLoad>,
     /// The rows of all groups.
     pub shard: Limit,
-    /// The multiple of its limit up to which a batch may start. It is above 1 while rows wait for a silent bank.
-    collection_factor: f64,
     /// The rows that may start beyond the limits, since they will only wait for a silent bank.
     unlimited_row_count: u64,
     /// The blocks that may be in flight with a background row.
@@ -105,27 +101,18 @@ impl ShardLoad {
         is_overloaded: bool,
         now: Timestamp,
     ) -> Self {
-        let Measurements {
-            window,
-            collection,
-            evaluation,
-            ..
-        } = measurements;
+        let (window, collection) = (&measurements.window, &measurements.collection);
+        let evaluation = &measurements.evaluation;
         let commit = &measurements.commit.delay;
-        let (target_ms, conditions) = (window.compute_target_ms(), window.get_conditions());
-        let leased_count: u64 = supplies
-            .iter()
-            .map(|supply| supply.leased_block_count)
-            .sum();
-        let rate = (window.get_rate().max(window.smoothed_rate)).max(f64::MIN_POSITIVE);
+        let (target_ms, conditions) = (window.compute_target_ms(), window.conditions);
+        let leased_count: u64 = (supplies.iter().map(|supply| supply.leased_block_count)).sum();
+        let rate = (window.rate.max(window.smoothed_rate)).max(f64::MIN_POSITIVE);
         let work_ms = (leased_count + collecting.block_count) as f64 / rate;
         // A stage's queue is at most its own rows, so one that has drained refuses no row.
         let collection_ms = collection.predict_ms(collecting.block_count as f64 / rate, now);
         let commit_ms = commit.predict_ms(work_ms, now);
         let shard_ms = evaluation.predict_ms(leased_count as f64 / rate, now);
-        let slowest_ms = window
-            .delay
-            .get_peak_ms(now)
+        let slowest_ms = (window.delay.get_peak_ms(now))
             .min(RATE_MARGIN_FACTOR * target_ms)
             .max(work_ms.min(target_ms));
         // A longer path holds more rows at the same rate.
@@ -134,7 +121,12 @@ impl ShardLoad {
             true => PROBE_ROW_COUNT,
             false => INITIAL_ROW_COUNTS.end * (path_ms / INITIAL_PRODUCTION_MS - 1.0).max(1.0),
         };
-
+        let lease_margin_fraction = match (is_overloaded, conditions.is_steady) {
+            (true, _) => 1.0,
+            (false, true) => STEADY_MARGIN_FRACTION,
+            (false, false) => 0.5,
+        };
+        let base_ms = (conditions.base_ms - QUEUE_RANGE_MS.end).max(0.0);
         let build_group = |&supply: &GroupSupply| {
             let rate = supply.rate.compute_service_rate(now);
             let compute_work_ms =
@@ -147,15 +139,20 @@ impl ShardLoad {
             let evaluation_ms = compute_work_ms(supply.leased_block_count)
                 .min(max_ms)
                 .max(shard_ms);
-            let batch_block_count = supply
-                .stock_block_count
-                .min(MAX_ROW_COUNT as u64 * measurements.row_block_count);
+            let batch_block_count =
+                (supply.stock_block_count).min(MAX_ROW_COUNT as u64 * measurements.row_block_count);
             let batch_ms = (compute_work_ms(batch_block_count)).min(target_ms);
             let margin_ms = (evaluation.compute_margin_ms(evaluation_ms)
                 + commit.compute_margin_ms(commit_ms)
                 - NEW_ROW_MARGIN_FRACTION * conditions.disk_ms)
                 .max(0.0);
             let all_margin_ms = margin_ms + collection.compute_margin_ms(collection_ms);
+            let flight_ms = collection_ms + evaluation_ms + commit_ms;
+            // The results' commit is followed by one that certifies them.
+            let unsteady_ms =
+                (flight_ms + all_margin_ms).max(slowest_ms + conditions.disk_ms / MARGIN_FACTOR);
+            let overload_ms =
+                MARGIN_FACTOR * slowest_ms.max(batch_ms) - (MARGIN_FACTOR - 1.0) * base_ms;
             let initial_row_count = INITIAL_PRODUCTION_MS.max(0.5 * (path_ms - QUEUE_RANGE_MS.end))
                 * supply.production_blocks_per_second as f64
                 / (1000 * measurements.row_block_count.max(1)) as f64;
@@ -171,42 +168,22 @@ impl ShardLoad {
                     max_block_count: rate * target_ms,
                 },
                 free_block_count: supply.stock_block_count,
-                lease_ms: evaluation_ms
-                    + commit_ms
-                    + if is_overloaded {
-                        1.0
-                    } else if conditions.is_steady {
-                        STEADY_MARGIN_FRACTION
-                    } else {
-                        0.5
-                    } * margin_ms,
-                required_ms: collection_ms
-                    + evaluation_ms
-                    + commit_ms
-                    + NEW_ROW_MARGIN_FRACTION * all_margin_ms,
+                lease_ms: evaluation_ms + commit_ms + lease_margin_fraction * margin_ms,
+                required_ms: flight_ms + NEW_ROW_MARGIN_FRACTION * all_margin_ms,
                 overload_lease_ms: f64::from(is_overloaded)
                     * (evaluation.get_peak_ms(now) + commit.get_peak_ms(now)).min(target_ms),
-                overload_ms: (f64::from(is_overloaded)
-                    * (MARGIN_FACTOR * slowest_ms.max(batch_ms)
-                        - (MARGIN_FACTOR - 1.0)
-                            * (conditions.base_ms - QUEUE_RANGE_MS.end).max(0.0)))
-                .max(
-                    f64::from(!conditions.is_steady)
-                        * (collection_ms + evaluation_ms + commit_ms + all_margin_ms)
-                            .max(slowest_ms + conditions.disk_ms / MARGIN_FACTOR),
-                ),
+                overload_ms: (f64::from(is_overloaded) * overload_ms)
+                    .max(f64::from(!conditions.is_steady) * unsteady_ms),
             }
         };
         let groups = Vec::from_iter(supplies.iter().map(build_group));
-        let suspension_ms = (measurements.suspension.get_peak_ms(now)).min(target_ms);
         Self {
             shard: Limit {
                 used: (groups.iter()).fold(Amount::default(), |sum, group| sum + group.limit.used),
                 min_row_count: groups.iter().map(|group| group.limit.min_row_count).sum(),
-                max_block_count: window.get_rate() * target_ms,
+                max_block_count: window.rate * target_ms,
             },
             groups,
-            collection_factor: 1.0 + f64::from(conditions.is_steady) * suspension_ms / target_ms,
             unlimited_row_count: u64::from(
                 measurements.suspension_count > 0 && !is_overloaded && !window.has_queue(),
             ) * (MAX_ROW_COUNT as u64).saturating_sub(collecting.row_count),
@@ -245,7 +222,7 @@ impl ShardLoad {
         group.supply.is_available
             && added.block_count <= group.free_block_count
             && (added.row_count <= self.unlimited_row_count
-                || self.measure_usage(group_index, added) <= self.collection_factor)
+                || self.measure_usage(group_index, added) <= 1.0)
             && (class != RowClass::Background || has_spare_capacity())
     }
 

@@ -60,17 +60,12 @@ impl Measurements {
         }
     }
 
-    /// Records that `batch` starts with `block_count` blocks, beside `other_count` others.
-    pub fn record_batch(&mut self, batch: Batch, block_count: u64, other_count: u64) {
-        let flight = self.window.start_flight(
-            block_count,
-            other_count,
-            self.row_block_count,
-            batch.formed_at,
-        );
+    /// Records that `batch` starts, and the shard then has `block_count` blocks in flight.
+    pub fn record_batch(&mut self, batch: Batch, block_count: u64) {
+        let is_alone = block_count as f64 <= INITIAL_ROW_COUNTS.start * self.row_block_count as f64;
+        let flight = (self.window).start_flight(block_count, is_alone, batch.formed_at);
         self.batch_flights.insert(batch, (flight, None));
-        self.unanswered_batches
-            .insert(batch.sequence, batch.formed_at);
+        (self.unanswered_batches).insert(batch.sequence, batch.formed_at);
     }
 
     pub fn record_lease(&mut self, batch: Batch, now: Timestamp) {
@@ -98,19 +93,14 @@ impl Measurements {
         self.suspension_count = 0;
         self.record_majority(batch, now);
         if let Some(&(_, Some(time))) = self.batch_flights.get(&batch) {
-            self.slowest_bank
-                .add_sample(now.get_ms_since(time) as f64, now);
+            (self.slowest_bank).add_sample(now.get_ms_since(time) as f64, now);
         }
         (self.collection).add_sample(now.get_ms_since(batch.formed_at) as f64, now);
     }
 
     pub fn record_commit(&mut self, duration_ms: u64, now: Timestamp) {
         // A single commit that is so much slower than all other delays is that of a stall.
-        let usual_ms = self
-            .commit
-            .delay
-            .get_recent_ms()
-            .max(self.majority.delay.get_recent_ms());
+        let usual_ms = (self.commit.delay.recent_ms).max(self.majority.delay.recent_ms);
         if duration_ms as f64 <= (GROWTH_FACTOR * usual_ms + MIN_STALL_MS).max(MAX_TARGET_MS) {
             let path_ms = self.path.round_trip_ms + self.path.fsync_ms;
             (self.commit).add_sample(duration_ms as f64, path_ms, self.has_backlog, now);
@@ -119,18 +109,12 @@ impl Measurements {
 
     fn record_progress(&mut self, now: Timestamp) {
         let silence_ms = now.get_ms_since(mem::replace(&mut self.progress_time, now)) as f64;
-        let missing_row_count = silence_ms * self.window.get_rate() / self.row_block_count as f64;
-        if silence_ms
-            > MIN_STALL_MS.max(
-                MARGIN_FACTOR
-                    * self
-                        .window
-                        .get_usual_ms()
-                        .max(self.path.compute_flight_ms()),
-            )
-            && (self.window.get_conditions().shared_queue_ms == 0.0
+        let missing_row_count = silence_ms * self.window.rate / self.row_block_count as f64;
+        let usual_ms = (self.window.get_usual_ms()).max(self.path.compute_flight_ms());
+        if silence_ms > MIN_STALL_MS.max(MARGIN_FACTOR * usual_ms)
+            && (self.window.conditions.shared_queue_ms == 0.0
                 || silence_ms > GROWTH_FACTOR * self.window.compute_target_ms())
-            && (missing_row_count > MIN_STALL_ROW_COUNT || self.window.get_rate() == 0.0)
+            && (missing_row_count > MIN_STALL_ROW_COUNT || self.window.rate == 0.0)
         {
             self.stall_end = now;
             self.commit.delay.clear_recent();
@@ -142,7 +126,7 @@ impl Measurements {
     pub fn is_probing(&self, group_count: usize) -> bool {
         let can_wait =
             (self.shortest_timeout).is_some_and(|(timeout_ms, _)| timeout_ms > MIN_SHARE_MS);
-        self.window.get_rate() == 0.0 && (can_wait || group_count == 1)
+        self.window.rate == 0.0 && (can_wait || group_count == 1)
     }
 
     /// Returns whether a recent commit has waited in a queue, as on a full link.
@@ -153,7 +137,7 @@ impl Measurements {
 
     /// Returns by how much most banks' votes have lately exceeded their shortest time.
     pub fn measure_shared_wait_ms(&self) -> f64 {
-        self.majority.delay.get_recent_ms() - self.majority.get_min_ms()
+        self.majority.delay.recent_ms - self.majority.get_min_ms()
     }
 
     /// Returns the time after which half of a batch's votes show a shared queue.
@@ -175,16 +159,15 @@ impl Measurements {
     /// Takes the new results of `groups` into account.
     pub fn update_window(&mut self, groups: &[GroupSupply], is_steady: bool, now: Timestamp) {
         (self.window).advance_time(self.measure_conditions(groups, is_steady, now), now);
-        if groups.iter().all(|supply| {
-            supply.leased_row_count == 0
-                && Some(&supply.rate.total_block_count)
-                    == self.finished_block_counts.get(&supply.group)
-        }) || self.finished_block_counts.is_empty()
-        {
-            self.progress_time = now;
-        }
+        let is_idle = |supply: &GroupSupply| {
+            let count = self.finished_block_counts.get(&supply.group);
+            supply.leased_row_count == 0 && count == Some(&supply.rate.total_block_count)
+        };
         if self.finished_block_counts.is_empty() {
+            self.progress_time = now;
             self.inherit_rates(groups, now);
+        } else if groups.iter().all(is_idle) {
+            self.progress_time = now;
         }
         for &GroupSupply { group, rate, .. } in groups {
             let previous_count = (self.finished_block_counts).insert(group, rate.total_block_count);
@@ -214,10 +197,11 @@ impl Measurements {
             }
         }
         let oldest_time = now.subtract_ms(PROOF_MS as u64);
-        remove_first_entries(&mut self.batch_flights, |batch| {
-            batch.formed_at < oldest_time
-        });
-        remove_first_entries(&mut self.lease_flights, |&(time, _)| time < oldest_time);
+        while (self.batch_flights.keys().next()).is_some_and(|batch| batch.formed_at < oldest_time)
+        {
+            self.batch_flights.pop_first();
+        }
+        self.lease_flights = self.lease_flights.split_off(&(oldest_time, GroupId(0)));
     }
 
     /// Every replica measures the groups' results, so a new leader starts with them.
@@ -227,10 +211,8 @@ impl Measurements {
         let duration_sum: f64 = rates.map(|rate| rate.compute_duration_ms(now)).sum();
         if duration_sum > 0.0 {
             let duration_ms = duration_sum / groups.len() as f64;
-            self.window
-                .inherit_rate(throughput, MARGIN_FACTOR * duration_ms);
-            self.evaluation
-                .add_sample(duration_ms.min(MIN_STALL_MS), now);
+            (self.window).inherit_rate(throughput, MARGIN_FACTOR * duration_ms);
+            (self.evaluation).add_sample(duration_ms.min(MIN_STALL_MS), now);
         }
     }
 
@@ -241,7 +223,7 @@ impl Measurements {
         now: Timestamp,
     ) -> Conditions {
         // A timeout that even an empty window would miss limits nothing.
-        let min_timeout_ms = self.window.delay.get_min_ms() + self.slowest_bank.get_recent_ms();
+        let min_timeout_ms = self.window.delay.min_ms + self.slowest_bank.recent_ms;
         let timeout_ms = (self.shortest_timeout.map(|(timeout_ms, _)| timeout_ms))
             .filter(|&timeout_ms| timeout_ms as f64 > min_timeout_ms)
             .unwrap_or(u64::MAX);
@@ -250,23 +232,24 @@ impl Measurements {
         let shortfalls =
             (groups.iter()).map(|supply| supply.measure_shortfall(supply.stock_block_count));
         let shortfall = shortfalls.sum::<f64>() / groups.len().max(1) as f64;
-        let majority_ms = self.majority.delay.get_recent_ms();
+        let majority_ms = self.majority.delay.recent_ms;
         // A full link can delay commits far more than votes, but not without load, nor at one that it has carried.
         let base_commit_ms = match is_steady {
-            true => self.commit.delay.get_recent_ms(),
+            true => self.commit.delay.recent_ms,
             false => self.commit.get_min_ms(),
         };
         let disk_ms = (base_commit_ms - MARGIN_FACTOR * majority_ms).max(0.0);
         let commit_queue_ms =
-            self.commit.delay.get_recent_ms() - GROWTH_FACTOR * base_commit_ms - SHARED_QUEUE_MS;
+            self.commit.delay.recent_ms - GROWTH_FACTOR * base_commit_ms - SHARED_QUEUE_MS;
         // A flight passes the leader's link three times. What it waits there is not allowed again at the groups.
-        let link_ms = 3.0 * (self.commit.delay.get_recent_ms() - SHARED_QUEUE_MS).max(0.0);
+        let link_ms = 3.0 * (self.commit.delay.recent_ms - SHARED_QUEUE_MS).max(0.0);
         let [vote_ms, commit_ms] = [&self.majority, &self.commit].map(Baseline::get_confirmed_ms);
+        let [min_vote_ms, min_commit_ms] = [&self.majority, &self.commit].map(Baseline::get_min_ms);
         Conditions {
             base_ms: compute_round_trips_ms(vote_ms, commit_ms)
                 + FSYNC_COUNT * (commit_ms - MARGIN_FACTOR * vote_ms).max(0.0),
             queue_ms,
-            bank_ms: (MARGIN_FACTOR * self.slowest_bank.get_recent_ms())
+            bank_ms: (MARGIN_FACTOR * self.slowest_bank.recent_ms)
                 .min(BANK_QUEUE_FACTOR * queue_ms),
             disk_ms: (FSYNC_COUNT * disk_ms).min(MARGIN_FACTOR * MAX_TARGET_MS),
             generation_ms: (GROWTH_FACTOR * queue_ms * (shortfall / SHORT_STOCK_FRACTION).min(1.0)
@@ -277,10 +260,7 @@ impl Measurements {
                 .max(commit_queue_ms)
                 .max(0.0),
             has_commit_queue: self.has_commit_queue(now),
-            round_trips_ms: compute_round_trips_ms(
-                self.majority.get_min_ms(),
-                self.commit.get_min_ms(),
-            ),
+            round_trips_ms: compute_round_trips_ms(min_vote_ms, min_commit_ms),
         }
     }
 }
@@ -288,10 +268,4 @@ impl Measurements {
 /// Returns the time of a flight's round trips. A bank's agents can delay the votes, and the disks a commit.
 fn compute_round_trips_ms(vote_ms: f64, commit_ms: f64) -> f64 {
     GROWTH_FACTOR * vote_ms + (ROUND_TRIP_COUNT - GROWTH_FACTOR) * vote_ms.min(commit_ms)
-}
-
-fn remove_first_entries<K: Ord, V>(map: &mut BTreeMap<K, V>, is_outdated: impl Fn(&K) -> bool) {
-    while let Some(entry) = map.first_entry().filter(|entry| is_outdated(entry.key())) {
-        entry.remove();
-    }
 }

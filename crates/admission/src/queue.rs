@@ -36,12 +36,11 @@ pub struct Outlook {
 type FlowId = (RowClass, Option<BankId>);
 
 fn get_flow_id(demand: &RowDemand) -> FlowId {
-    (
-        demand.class,
-        (demand.class >= RowClass::New).then_some(demand.bank),
-    )
+    let bank = (demand.class >= RowClass::New).then_some(demand.bank);
+    (demand.class, bank)
 }
 
+#[derive(Default)]
 struct Flow<K> {
     /// Sorted by cut-off and key.
     rows: VecDeque<QueuedRow<K>>,
@@ -68,15 +67,9 @@ impl<K: Copy + Ord> Flow<K> {
 
     /// Iterates over the indexes of the rows that can be next: the first `count`, and as many of the first with the time
     /// that `ranking` requires, or the last row. So rows without that time block no later one until they are refused.
-    fn list_next_indexes(
-        &self,
-        count: usize,
-        ranking: &Ranking,
-    ) -> impl Iterator<Item = usize> + use<K> {
-        let (min_cutoff, length) = (
-            ranking.now.add_ms(ranking.required_ms as u64),
-            self.rows.len(),
-        );
+    fn list_next_indexes(&self, count: usize, ranking: Ranking) -> impl Iterator<Item = usize> {
+        let min_cutoff = ranking.now.add_ms(ranking.required_ms as u64);
+        let length = self.rows.len();
         let index = (self.rows).partition_point(|row| row.demand.cutoff <= min_cutoff);
         let later_indexes = index.min(length.saturating_sub(1)).max(count)..length;
         (0..length.min(count)).chain(later_indexes.take(count * usize::from(index > 0)))
@@ -88,9 +81,7 @@ impl<K: Copy + Ord> Flow<K> {
     }
 
     fn get_first_cutoff(&self) -> Timestamp {
-        self.rows
-            .front()
-            .map_or(Timestamp(0), |row| row.demand.cutoff)
+        (self.rows.front()).map_or(Timestamp(0), |row| row.demand.cutoff)
     }
 
     /// Returns the blocks of the first `row_count` rows, at the flow's mean size.
@@ -107,10 +98,10 @@ impl<K: Copy + Ord> Flow<K> {
 
 /// What the order of the flows depends on.
 #[derive(Clone, Copy, Default)]
-struct Ranking {
+pub struct Ranking {
     now: Timestamp,
     /// The time that a row needs after its wait.
-    required_ms: f64,
+    pub required_ms: f64,
     has_overdue_row: bool,
 }
 
@@ -118,11 +109,7 @@ impl Ranking {
     /// Returns whether the first row of `flow` has waited for longer than a review allows.
     fn is_overdue<K>(&self, flow: &Flow<K>) -> bool {
         flow.rows.front().is_some_and(|row| {
-            let RowDemand {
-                received_at,
-                cutoff,
-                ..
-            } = row.demand;
+            let (received_at, cutoff) = (row.demand.received_at, row.demand.cutoff);
             let spare_ms = cutoff.get_ms_since(received_at) as f64 - self.required_ms;
             row.batch.is_none()
                 && self.now.get_ms_since(received_at) as f64 > OVERDUE_WAIT_FRACTION * spare_ms
@@ -143,21 +130,12 @@ impl Ranking {
     }
 }
 
+#[derive(Default)]
 pub struct FairQueue<K> {
     flows: BTreeMap<FlowId, Flow<K>>,
-    ranking: Ranking,
+    pub ranking: Ranking,
     /// The recently queued blocks, with exponential decay since their `received_at`.
     offered_block_count: f64,
-}
-
-impl<K> Default for FairQueue<K> {
-    fn default() -> Self {
-        Self {
-            flows: BTreeMap::new(),
-            ranking: Ranking::default(),
-            offered_block_count: 0.0,
-        }
-    }
 }
 
 /// Returns the fraction of a full share that a flow gets whose first row has `cutoff`.
@@ -165,7 +143,7 @@ fn compute_share(cutoff: Timestamp, now: Timestamp) -> f64 {
     FULL_SHARE_MS as f64 / cutoff.get_ms_since(now).clamp(FULL_SHARE_MS, MIN_SHARE_MS) as f64
 }
 
-impl<K: Copy + Ord> FairQueue<K> {
+impl<K: Copy + Default + Ord> FairQueue<K> {
     pub fn advance_time(&mut self, now: Timestamp) {
         if now.get_ms_since(self.ranking.now) < ATTEMPT_INTERVAL_MS {
             return;
@@ -199,26 +177,14 @@ impl<K: Copy + Ord> FairQueue<K> {
         }
     }
 
-    /// Sets the time that a row needs after its wait.
-    pub fn set_required_ms(&mut self, required_ms: f64) {
-        self.ranking.required_ms = required_ms;
-    }
-
     pub fn record_refusal(&mut self, demand: &RowDemand) {
         (self.flows.entry(get_flow_id(demand))).and_modify(|flow| flow.refusals += 1.0);
     }
 
     pub fn insert_row(&mut self, row: QueuedRow<K>) {
         let flow = (self.flows.entry(get_flow_id(&row.demand))).or_insert_with(|| Flow {
-            rows: VecDeque::new(),
-            queued_block_count: 0,
-            usage: 0.0,
-            arrivals: 0.0,
-            lasting_usage: 0.0,
-            lasting_arrivals: 0.0,
             demand_shares: f64::INFINITY,
-            refusals: 0.0,
-            overload_fraction: 0.0,
+            ..Flow::default()
         });
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         flow.rows.insert(index, row);
@@ -239,15 +205,17 @@ impl<K: Copy + Ord> FairQueue<K> {
         }
     }
 
+    pub fn get_row(&self, key: K, demand: &RowDemand) -> Option<QueuedRow<K>> {
+        let flow = self.flows.get(&get_flow_id(demand))?;
+        Some(flow.rows[flow.find_index(key, demand).ok()?])
+    }
+
     pub fn count_rows(&self) -> usize {
         self.flows.values().map(|flow| flow.rows.len()).sum()
     }
 
     pub fn count_blocks(&self) -> u64 {
-        self.flows
-            .values()
-            .map(|flow| flow.queued_block_count)
-            .sum()
+        (self.flows.values().map(|flow| flow.queued_block_count)).sum()
     }
 
     /// Returns the blocks per millisecond that the agents receive. Rows that an outage has held back do not raise it.
@@ -269,7 +237,7 @@ impl<K: Copy + Ord> FairQueue<K> {
         let mut flows = Vec::from_iter(self.flows.iter().filter(|(_, flow)| !flow.rows.is_empty()));
         flows.sort_by_cached_key(|(id, flow)| self.ranking.rank_flow(id, flow));
         let rows = flows.into_iter().flat_map(|((_, bank), flow)| {
-            flow.list_next_indexes(bank.map_or(flow.rows.len(), |_| 1), &self.ranking)
+            flow.list_next_indexes(bank.map_or(flow.rows.len(), |_| 1), self.ranking)
                 .map(|index| flow.rows[index])
         });
         rows.collect()
@@ -283,11 +251,8 @@ impl<K: Copy + Ord> FairQueue<K> {
         is_eligible: impl Fn(&QueuedRow<K>) -> bool,
         mut try_add: impl FnMut(&RowDemand) -> bool,
     ) -> Vec<QueuedRow<K>> {
-        let mut flows = Vec::from_iter(
-            self.flows
-                .iter_mut()
-                .filter(|(_, flow)| !flow.rows.is_empty()),
-        );
+        let mut flows = Vec::from_iter(self.flows.iter_mut());
+        flows.retain(|(_, flow)| !flow.rows.is_empty());
         let ranks = (flows.iter().enumerate())
             .map(|(index, (id, flow))| Reverse((self.ranking.rank_flow(id, flow), index)));
         let (mut ranks, mut rows) = (BinaryHeap::from_iter(ranks), Vec::new());
@@ -296,10 +261,9 @@ impl<K: Copy + Ord> FairQueue<K> {
         {
             let (id, flow) = &mut flows[flow_index];
             let scanned_count = id.1.map_or(flow.rows.len(), |_| MAX_ROW_COUNT);
-            let row = flow
-                .list_next_indexes(scanned_count, &self.ranking)
-                .find(|&index| is_eligible(&flow.rows[index]))
-                .filter(|&index| try_add(&flow.rows[index].demand))
+            let index = (flow.list_next_indexes(scanned_count, self.ranking))
+                .find(|&index| is_eligible(&flow.rows[index]));
+            let row = (index.filter(|&index| try_add(&flow.rows[index].demand)))
                 .and_then(|index| flow.remove_at(index));
             if let Some(row) = row {
                 flow.usage += row.demand.block_count as f64;
@@ -324,10 +288,8 @@ impl<K: Copy + Ord> FairQueue<K> {
     /// Returns whether the new `row` may stay, since either the fair order or that of the cut-offs serves it in time.
     pub fn review_row(&self, row: &QueuedRow<K>, outlook: &Outlook) -> bool {
         let (now, cutoff) = (self.ranking.now, row.demand.cutoff);
-        let (flow, age_ms) = (
-            &self.flows[&get_flow_id(&row.demand)],
-            now.get_ms_since(row.queued_at),
-        );
+        let flow = &self.flows[&get_flow_id(&row.demand)];
+        let age_ms = now.get_ms_since(row.queued_at);
         let (Ok(index) | Err(index)) = flow.find_index(row.key, &row.demand);
         if (age_ms > REVIEW_MS && !LATE_REVIEW_AGES_MS.contains(&age_ms))
             // A longer timeout needs a longer forecast, and so a longer observation.

@@ -30,6 +30,7 @@ pub enum Stage {
     Ready(Batch, Timestamp),
 }
 
+#[derive(Default)]
 pub struct PendingRows<K> {
     stages: BTreeMap<K, (RowDemand, Stage)>,
     pub queue: FairQueue<K>,
@@ -44,29 +45,9 @@ pub struct PendingRows<K> {
     pub suspended: Amount,
 }
 
-impl<K> Default for PendingRows<K> {
-    fn default() -> Self {
-        Self {
-            stages: BTreeMap::new(),
-            queue: FairQueue::default(),
-            background: FairQueue::default(),
-            ready_keys: BTreeSet::new(),
-            reservations: BTreeMap::new(),
-            banks: BTreeMap::new(),
-            collecting: Amount::default(),
-            suspended: Amount::default(),
-        }
-    }
-}
-
-impl<K: Copy + Ord> PendingRows<K> {
-    fn update_sums(
-        &mut self,
-        demand: &RowDemand,
-        stage: Stage,
-        apply: fn(Amount, Amount) -> Amount,
-    ) {
-        let update_sum = |sum: &mut Amount| *sum = apply(*sum, demand.into());
+impl<K: Copy + Default + Ord> PendingRows<K> {
+    fn update_sums(&mut self, demand: &RowDemand, stage: Stage, operation: fn(u64, u64) -> u64) {
+        let update_sum = |sum: &mut Amount| sum.combine_with(demand.into(), operation);
         update_sum(self.banks.entry(demand.bank).or_default());
         if let Stage::Collecting(batch) | Stage::Ready(batch, _) = stage {
             update_sum(self.reservations.entry(batch.group).or_default());
@@ -121,17 +102,8 @@ impl<K: Copy + Ord> PendingRows<K> {
 
     /// Returns the row `key` if it waits for its first batch.
     pub fn get_new_row(&self, key: K) -> Option<QueuedRow<K>> {
-        match self.get_row(key)? {
-            (demand, Stage::QueuedSince(queued_at, None)) if demand.class == RowClass::New => {
-                Some(QueuedRow {
-                    key,
-                    demand,
-                    queued_at,
-                    batch: None,
-                })
-            }
-            _ => None,
-        }
+        let row = self.queue.get_row(key, &self.get_row(key)?.0)?;
+        (row.batch.is_none() && row.demand.class == RowClass::New).then_some(row)
     }
 
     /// Returns whether the bank of `demand` has fewer rows than remain free.

@@ -6,7 +6,7 @@
 mod batching;
 mod refusals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_types::{ids::GroupId, time::Timestamp};
 
@@ -91,6 +91,7 @@ pub struct SchedulerStatus {
 }
 
 /// The pending rows of one leader's term, by a key `K` of its owner.
+#[derive(Default)]
 pub struct Scheduler<K> {
     rows: PendingRows<K>,
     measurements: Measurements,
@@ -119,40 +120,11 @@ pub struct Scheduler<K> {
     next_timeout: Option<Timestamp>,
 }
 
-impl<K> Default for Scheduler<K> {
-    fn default() -> Self {
-        Self {
-            rows: PendingRows::default(),
-            measurements: Measurements::default(),
-            foreground_delay: ForegroundDelay::default(),
-            forecaster: Forecaster::default(),
-            unreviewed_keys: Vec::new(),
-            review_time: Timestamp::default(),
-            stale_until: Timestamp::default(),
-            last_batches: BTreeMap::new(),
-            last_resumption: Default::default(),
-            base_interval_ms: 0.0,
-            shard_count: 1,
-            paced_until: Timestamp::default(),
-            attempt_time: Timestamp::default(),
-            overloaded_until: Timestamp::default(),
-            status: SchedulerStatus::default(),
-            decisions: Vec::new(),
-            now: Timestamp::default(),
-            next_timeout: None,
-        }
-    }
-}
-
-impl<K: Copy + Ord> Scheduler<K> {
-    /// Spaces the batches so that `shard_count` shards together call an agent no more often than one would.
-    pub fn set_shard_count(&mut self, shard_count: usize) {
-        self.shard_count = shard_count;
-    }
-
-    /// Replaces the delays that the replicas have measured.
-    pub fn set_path_delays(&mut self, path: PathDelays) {
-        self.measurements.path = path;
+impl<K: Copy + Default + Ord> Scheduler<K> {
+    /// Replaces the delays that the replicas have measured, and spaces the batches so that `shard_count` shards
+    /// together call an agent no more often than one would.
+    pub fn set_environment(&mut self, shard_count: usize, path: PathDelays) {
+        (self.shard_count, self.measurements.path) = (shard_count, path);
     }
 
     /// Queues a row. A known `key` first leaves its batch. A refusal comes from [`Self::poll_decisions`].
@@ -276,8 +248,7 @@ impl<K: Copy + Ord> Scheduler<K> {
     ) -> Vec<Decision<K>> {
         self.advance_time(now);
         self.next_timeout = None;
-        self.measurements
-            .update_window(groups, self.is_load_steady(), now);
+        (self.measurements).update_window(groups, self.is_load_steady(), now);
         let (collecting, is_overloaded) = (self.rows.collecting, self.is_overloaded(now));
         let load = &mut ShardLoad::new(groups, &self.measurements, collecting, is_overloaded, now);
         self.lease_ready_rows(load);
@@ -286,7 +257,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         }
         load.max_background_block_count = self.compute_background_limit();
         let required_ms = load.find_minimum(|group| group.required_ms.max(group.overload_ms));
-        self.rows.queue.set_required_ms(required_ms);
+        self.rows.queue.ranking.required_ms = required_ms;
         match now < self.attempt_time {
             true => self.request_poll(self.attempt_time),
             false => loop {
@@ -302,7 +273,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             || queue.count_blocks() as f64 > REVIEW_MS as f64 * queue.compute_offered_rate();
         self.status = SchedulerStatus {
             window_row_count: load.shard.count_max_rows(self.measurements.row_block_count),
-            delay_ms: self.measurements.window.get_delay_ms(),
+            delay_ms: self.measurements.window.sample.delay_ms,
             lease_ms: load.find_minimum(|group| group.lease_ms.max(group.overload_lease_ms)),
         };
         std::mem::take(&mut self.decisions)
@@ -319,7 +290,7 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// Returns the blocks that may be in flight with a background row.
     fn compute_background_limit(&mut self) -> f64 {
         let window = &self.measurements.window;
-        let (delay_ms, min_ms) = (window.delay.get_recent_ms(), window.delay.get_min_ms());
+        let (delay_ms, min_ms) = (window.delay.recent_ms, window.delay.min_ms);
         if delay_ms > 0.0 {
             self.foreground_delay.add_sample(delay_ms, self.now);
         }
@@ -358,16 +329,16 @@ impl<K: Copy + Ord> Scheduler<K> {
     /// proposed, so that the ledger's refusal moves them to another batch.
     fn lease_ready_rows(&mut self, load: &mut ShardLoad) {
         let (mut leases, mut late_keys) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
-        let (mut full_groups, leased) = (Vec::new(), load.shard.used);
-        let mut poll_time = None::<Timestamp>;
+        let (mut full_groups, leased) = (BTreeSet::new(), load.shard.used);
+        let mut poll_times = Vec::new();
         for (key, demand, batch, lease_time) in self.rows.list_ready_rows() {
             if self.now < lease_time {
-                poll_time = Some(poll_time.map_or(lease_time, |time| time.min(lease_time)));
+                poll_times.push(lease_time);
                 continue;
             }
             if let Some(index) = load.find_group(batch.group, &demand) {
-                let (group, remaining_ms) =
-                    (&load.groups[index], demand.cutoff.get_ms_since(self.now));
+                let group = &load.groups[index];
+                let remaining_ms = demand.cutoff.get_ms_since(self.now);
                 if demand.class != RowClass::Saved
                     && remaining_ms as f64 <= group.compute_lease_ms(&demand, self.now)
                 {
@@ -377,8 +348,8 @@ impl<K: Copy + Ord> Scheduler<K> {
                 let has_room = leases.contains_key(&batch)
                     || (!full_groups.contains(&index) && load.can_start_lease(index));
                 if !has_room || group.free_block_count < demand.block_count {
-                    full_groups.push(index);
-                    full_groups.dedup();
+                    full_groups.insert(index);
+                    poll_times.push(self.now.add_ms(REVIEW_INTERVAL_MS));
                     continue;
                 }
                 load.add_rows(index, (&demand).into());
@@ -388,12 +359,7 @@ impl<K: Copy + Ord> Scheduler<K> {
         let stocks = (load.groups.iter()).map(|group| group.supply.stock_block_count);
         let leased_block_count = load.shard.used.block_count - leased.block_count;
         (self.forecaster).record_stock(stocks.fold(0, u64::saturating_add), leased_block_count);
-        poll_time
-            .into_iter()
-            .for_each(|time| self.request_poll(time));
-        if !full_groups.is_empty() {
-            self.request_poll(self.now.add_ms(REVIEW_INTERVAL_MS));
-        }
+        (poll_times.into_iter()).for_each(|time| self.request_poll(time));
         (late_keys.into_iter()).for_each(|key| self.refuse_row(key, Refusal::Cutoff));
         self.start_leases(leases);
     }

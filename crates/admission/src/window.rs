@@ -15,9 +15,9 @@ use crate::{
 
 /// The blocks that were in flight when some rows started, and the time that those rows took.
 #[derive(Clone, Copy, Default)]
-struct Sample {
+pub struct Sample {
     block_count: f64,
-    delay_ms: f64,
+    pub delay_ms: f64,
 }
 
 impl Sample {
@@ -64,15 +64,15 @@ pub struct Conditions {
 /// Rates are in blocks per millisecond.
 #[derive(Default)]
 pub struct Window {
-    conditions: Conditions,
+    pub conditions: Conditions,
     updated_at: Timestamp,
     sampled_at: Timestamp,
     /// The mean of the recent flights, and their weight.
-    sample: Sample,
+    pub sample: Sample,
     sample_weight: f64,
     pub delay: Delay,
     /// The highest rate of a sample, or their mean while there is a queue. `peak_rate` is its highest recent value.
-    rate: f64,
+    pub rate: f64,
     peak_rate: f64,
     /// The blocks that have ended in about the last [`SMOOTHING_MS`]. `proven_rate` is its highest recent value.
     pub smoothed_rate: f64,
@@ -110,19 +110,12 @@ impl Window {
         self.smoothed_rate *= compute_decay(elapsed_ms, SMOOTHING_MS);
     }
 
-    /// Starts `block_count` blocks beside `other_count` others.
-    pub fn start_flight(
-        &self,
-        block_count: u64,
-        other_count: u64,
-        row_block_count: u64,
-        now: Timestamp,
-    ) -> Flight {
+    /// Starts a flight with `block_count` blocks in the shard. `is_alone` tells that they are too few for a queue.
+    pub fn start_flight(&self, block_count: u64, is_alone: bool, now: Timestamp) -> Flight {
         Flight {
             started_at: now,
-            block_count: (block_count + other_count) as f64,
-            is_alone: (block_count + other_count) as f64
-                <= INITIAL_ROW_COUNTS.start * row_block_count as f64,
+            block_count: block_count as f64,
+            is_alone,
             bank_ms: self.conditions.bank_ms,
             earlier_sample: self.sample,
             earlier_peak_rate: self.peak_rate,
@@ -190,9 +183,7 @@ impl Window {
             && !conditions.has_commit_queue
             && (self.shared_queue_end == Timestamp::default()
                 || self.shared_queue_end.add_ms(MEMORY_MS as u64) <= now)
-            && flight
-                .earlier_sample
-                .shows_latency(&sample, GROWTH_LOAD_RATIO)
+            && (flight.earlier_sample).shows_latency(&sample, GROWTH_LOAD_RATIO)
             && sample.block_count / sample.delay_ms > GROWTH_RATE_FACTOR * flight.earlier_peak_rate;
         if is_growing {
             self.latency_ms = (self.latency_ms).max(
@@ -206,7 +197,7 @@ impl Window {
         // The first rows of a burst wait behind each other, so even the shortest flight can have had a queue.
         self.min_latency_ms =
             (has_shared_queue.then_some(conditions.round_trips_ms)).or(self.min_latency_ms);
-        let min_ms = (self.delay.get_min_ms()).min(self.min_latency_ms.unwrap_or(f64::INFINITY));
+        let min_ms = (self.delay.min_ms).min(self.min_latency_ms.unwrap_or(f64::INFINITY));
         self.latency_ms = self.latency_ms.min(sample.delay_ms).max(min_ms);
         let queue_ms = QUEUE_FRACTION * self.compute_saturated_ms();
         if has_shared_queue {
@@ -234,23 +225,17 @@ impl Window {
         if !self.has_queue()
             || ((self.conditions.is_steady || new_bank_ms > self.conditions.queue_ms) && !is_excess)
         {
-            self.rate = self
-                .rate
-                .max(rate)
-                .max(f64::from(!self.has_queue()) * flight_rate);
+            self.rate = (self.rate.max(rate)).max(f64::from(!self.has_queue()) * flight_rate);
             return;
         }
-        let is_rising = rate > self.rate && self.shared_queue_end <= self.updated_at;
-        let time_constant_ms = if is_excess || is_rising {
-            MARGIN_FACTOR * DELAY_SMOOTHING_MS
-        } else {
-            SMOOTHING_MS
+        let is_rising = rate > self.rate && !self.has_shared_queue();
+        let time_constant_ms = match is_excess || is_rising {
+            true => MARGIN_FACTOR * DELAY_SMOOTHING_MS,
+            false => SMOOTHING_MS,
         };
-        self.rate = (rate + compute_decay(elapsed_ms, time_constant_ms) * (self.rate - rate)).max(
-            rate.max(flight_rate)
-                .min(self.smoothed_rate * MARGIN_FACTOR)
-                / MIN_RATE_DIVISOR,
-        );
+        let mean_rate = rate + compute_decay(elapsed_ms, time_constant_ms) * (self.rate - rate);
+        let last_rate = (rate.max(flight_rate)).min(self.smoothed_rate * MARGIN_FACTOR);
+        self.rate = mean_rate.max(last_rate / MIN_RATE_DIVISOR);
         let excess_rate =
             f64::from(!self.conditions.is_steady) * (self.proven_rate - self.rate).max(0.0);
         self.proven_rate -=
@@ -284,17 +269,13 @@ impl Window {
     }
 
     fn compute_saturated_ms(&self) -> f64 {
+        let conditions = &self.conditions;
         // Rows that wait for the leader or its link do not wait for the generation.
-        let generation_ms =
-            f64::from(self.shared_queue_end <= self.updated_at) * self.conditions.generation_ms;
-        let Conditions {
-            base_ms, queue_ms, ..
-        } = self.conditions;
-        (GROWTH_FACTOR * self.latency_ms.max(base_ms)
-            + queue_ms
-            + generation_ms
-            + f64::from(self.conditions.is_steady) * self.conditions.disk_ms)
-            .min(self.compute_max_target_ms() + self.conditions.bank_ms)
+        (GROWTH_FACTOR * self.latency_ms.max(conditions.base_ms)
+            + conditions.queue_ms
+            + f64::from(!self.has_shared_queue()) * conditions.generation_ms
+            + f64::from(conditions.is_steady) * conditions.disk_ms)
+            .min(self.compute_max_target_ms() + conditions.bank_ms)
     }
 
     fn compute_max_target_ms(&self) -> f64 {
@@ -313,16 +294,7 @@ impl Window {
             + conditions.bank_ms
     }
 
-    pub fn get_rate(&self) -> f64 {
-        self.rate
-    }
-
-    /// Returns the mean delay of the recent flights, or 0 before the first.
-    pub fn get_delay_ms(&self) -> f64 {
-        self.sample.delay_ms
-    }
-
-    /// The same, but before the first flight it is the latency that a former leader or a stall has left.
+    /// Returns the mean delay of the recent flights. Before the first it is the latency that a former leader or a stall has left.
     pub fn get_usual_ms(&self) -> f64 {
         match self.sample_weight == 0.0 {
             true => self.latency_ms,
@@ -330,24 +302,19 @@ impl Window {
         }
     }
 
-    pub fn get_conditions(&self) -> &Conditions {
-        &self.conditions
-    }
-
     /// Returns whether recent flights have waited in a queue. One drains for a moment when many end together.
     pub fn has_queue(&self) -> bool {
         self.updated_at < self.queue_end
     }
 
+    fn has_shared_queue(&self) -> bool {
+        self.updated_at < self.shared_queue_end
+    }
+
     /// Returns the multiple of the predicted rate at which batches may start while there is a queue.
     pub fn compute_pacing_gain(&self) -> f64 {
-        let max_gain = if self.updated_at < self.shared_queue_end {
-            RATE_MARGIN_FACTOR
-        } else {
-            GROWTH_FACTOR
-        };
-        (self.compute_target_ms() / self.sample.delay_ms.max(1.0))
-            .clamp(RATE_MARGIN_FACTOR, max_gain)
+        let gain = self.compute_target_ms() / self.sample.delay_ms.max(1.0);
+        (f64::from(!self.has_shared_queue()) * gain).clamp(RATE_MARGIN_FACTOR, GROWTH_FACTOR)
     }
 
     /// Returns the rate that the shard can reach in its next round.
@@ -357,11 +324,7 @@ impl Window {
             false => (self.compute_target_ms() / self.sample.delay_ms.max(1.0)).max(1.0),
         };
         // A steady load has never shown the capacity.
-        (growth_factor * self.rate).max(self.proven_rate)
-            * if self.conditions.is_steady {
-                GROWTH_FACTOR
-            } else {
-                1.0
-            }
+        let steady_factor = GROWTH_FACTOR.powi(self.conditions.is_steady.into());
+        steady_factor * (growth_factor * self.rate).max(self.proven_rate)
     }
 }

@@ -126,7 +126,7 @@ pub struct Sequencer<K> {
     actions: Vec<Action<K>>,
 }
 
-impl<K: Copy + Ord> Sequencer<K> {
+impl<K: Copy + Default + Ord> Sequencer<K> {
     /// Creates a sequencer whose first batch has `first_id`, with the recovery ID of its view.
     pub fn new(first_id: BatchId) -> Self {
         Self {
@@ -160,8 +160,7 @@ impl<K: Copy + Ord> Sequencer<K> {
     /// Replaces the view.
     pub fn set_view(&mut self, view: ShardView, now: Timestamp) {
         self.next_id.recovery_id = view.recovery_id;
-        self.scheduler.set_shard_count(view.shard_count);
-        self.scheduler.set_path_delays(view.path_delays);
+        (self.scheduler).set_environment(view.shard_count, view.path_delays);
         let context = &mut self.context;
         (context.history_complete_since, context.retention_ms) =
             (view.history_complete_since, view.retention_ms);

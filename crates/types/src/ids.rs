@@ -100,7 +100,7 @@ define_byte_string!(
 );
 
 /// A member bank. The text form is `bank-00`, `bank-01`, and so on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BankId(pub u16);
 
 impl fmt::Display for BankId {

@@ -13,7 +13,13 @@ use crate::{
     rows::Stage,
 };
 
-impl<K: Copy + Ord> Scheduler<K> {
+/// Returns the interval that the banks of `rows` need between batches.
+fn compute_base_interval_ms<K>(rows: &[QueuedRow<K>]) -> f64 {
+    let call_count: usize = rows.iter().map(|row| row.demand.contributor_count).sum();
+    BASE_INTERVAL_MS.min(INTERVAL_MS_PER_BANK * call_count as f64)
+}
+
+impl<K: Copy + Default + Ord> Scheduler<K> {
     /// Returns the index of the least utilized group that can take a leading row, and the index of that row. A row
     /// that none can take keeps one for itself, or smaller rows would use up each new block.
     fn select_group(
@@ -22,18 +28,12 @@ impl<K: Copy + Ord> Scheduler<K> {
         load: &ShardLoad,
         is_eligible: impl Fn(&QueuedRow<K>, &GroupLoad) -> bool,
     ) -> Option<(usize, usize)> {
-        let smallest_row = Amount {
-            row_count: 1,
-            block_count: 1,
-        };
-        let has_room = |&index: &usize| load.can_take_rows(index, smallest_row, RowClass::New);
+        let has_room = |&index: &usize| load.can_take_rows(index, Amount::new(1, 1), RowClass::New);
         let mut indexes = Vec::from_iter((0..load.groups.len()).filter(has_room));
         indexes.sort_by_cached_key(|&index| {
             let group = &load.groups[index];
-            (
-                group.measure_utilization().to_bits(),
-                self.last_batches.get(&group.supply.group),
-            )
+            let last_batch = self.last_batches.get(&group.supply.group);
+            (group.measure_utilization().to_bits(), last_batch)
         });
         for (row_index, row) in leading_rows.iter().enumerate() {
             let is_candidate = |&index: &usize| {
@@ -63,47 +63,38 @@ impl<K: Copy + Ord> Scheduler<K> {
         let queued_count = queue.count_rows() as u64;
         let row_block_count = queue.count_blocks() / queued_count.max(1);
         let row_count = load.count_full_batch_rows(group_index, row_block_count);
-        let full_batch = Amount {
-            row_count,
-            block_count: row_count * row_block_count,
-        };
+        let full_batch = Amount::new(row_count, row_block_count);
         let Some(last_batch) = self.last_batches.values().max().filter(|_| {
             queued_count < row_count || !load.can_take_rows(group_index, full_batch, RowClass::New)
         }) else {
             return self.now;
         };
         let rotation_ms = load.compute_rotation_ms();
-        let (stock_usage, window_usage) = (
-            group.measure_stock_usage(),
-            load.measure_usage(group_index, Amount::default()),
-        );
+        let stock_usage = group.measure_stock_usage();
+        let window_usage = load.measure_usage(group_index, Amount::default());
         // Rows that wait for capacity anyway also wait until a group has room for a full batch.
         let load_ms = match queued_count >= row_count {
             true if stock_usage > window_usage => rotation_ms,
             true if self.measurements.window.has_queue() => (full_batch.block_count as f64
-                / self.measurements.window.get_rate())
-            .max(SATURATED_INTERVALS_MS.start),
+                / self.measurements.window.rate)
+                .max(SATURATED_INTERVALS_MS.start),
             true => MAX_INTERVAL_MS * load.shard.measure_usage(Amount::default()).powi(2),
             false => {
                 (rotation_ms * stock_usage.powi(2)).max(MAX_INTERVAL_MS * window_usage.powi(3))
             }
         };
         // A slow bank must not delay the rows that name a few others.
-        let call_count: usize = (leading_rows.iter())
-            .map(|row| row.demand.contributor_count)
-            .sum();
-        let width = (INTERVAL_MS_PER_BANK * call_count as f64 / BASE_INTERVAL_MS).min(1.0);
+        let width = compute_base_interval_ms(leading_rows) / BASE_INTERVAL_MS;
         let timeouts_ms =
             (leading_rows.iter()).map(|row| row.demand.cutoff.get_ms_since(row.demand.received_at));
         let spare_ms = timeouts_ms.min().unwrap_or(0) as f64 - group.required_ms;
         // A silent bank catches up sooner on a few large batches, and a starved one keeps up only with those. So
         // the rows that it has answered since the last ordinary collection count too, as far as they had to wait.
         let measurements = &self.measurements;
-        let suspended_count =
-            (self.rows.suspended.row_count as f64).max((measurements.suspension_count as f64).min(
-                MAX_ROW_COUNT as f64 * measurements.suspension.get_recent_ms()
-                    / SILENT_BANK_MS as f64,
-            ));
+        let answered_count =
+            MAX_ROW_COUNT as f64 * measurements.suspension.recent_ms / SILENT_BANK_MS as f64;
+        let suspended_count = (self.rows.suspended.row_count as f64)
+            .max(answered_count.min(measurements.suspension_count as f64));
         let suspended_fraction = suspended_count / MAX_ROW_COUNT as f64;
         // Triples that wait for a batch are not replaced.
         let max_interval_ms = match stock_usage < BACKGROUND_STOCK_FRACTION {
@@ -169,17 +160,14 @@ impl<K: Copy + Ord> Scheduler<K> {
         let window = &self.measurements.window;
         // A window that is filled at once also empties at once, which leaves a shared resource idle.
         // So is that of a new leader, which has a rate and no delay yet.
-        let is_inherited = window.get_delay_ms() == 0.0
+        let is_inherited = window.sample.delay_ms == 0.0
             && window.proven_rate > 0.0
             && load.shard.used.row_count as f64 > INITIAL_ROW_COUNTS.end;
         if window.has_queue() || is_inherited {
             let block_count = (load.shard.used.block_count - other_count) as f64;
-            let duration_ms = block_count
-                / (window.compute_pacing_gain()
-                    * window
-                        .predict_rate()
-                        .max(f64::from(is_inherited) * GROWTH_FACTOR * window.get_rate()));
-            self.paced_until = now.add_ms(duration_ms.min(REVIEW_MS as f64) as u64);
+            let inherited_rate = f64::from(is_inherited) * GROWTH_FACTOR * window.rate;
+            let rate = window.compute_pacing_gain() * window.predict_rate().max(inherited_rate);
+            self.paced_until = now.add_ms(((block_count / rate) as u64).min(REVIEW_MS));
         }
         let (mut leases, mut new_rows) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
         for &row in &rows {
@@ -226,7 +214,7 @@ impl<K: Copy + Ord> Scheduler<K> {
             let row_count = max_background_count.min(max_row_count - rows.len());
             let background_rows = take_from(&mut self.rows.background, row_count);
             if !background_rows.is_empty() && !is_idle {
-                self.foreground_delay.record_release(self.now);
+                self.foreground_delay.released_at = self.now;
             }
             rows.extend(background_rows);
         }
@@ -241,13 +229,12 @@ impl<K: Copy + Ord> Scheduler<K> {
             formed_at: self.now,
         };
         self.last_batches.insert(group, batch);
-        let block_count = rows.iter().map(|row| row.demand.block_count).sum();
-        (self.measurements).record_batch(batch, block_count, other_count);
+        let block_count: u64 = rows.iter().map(|row| row.demand.block_count).sum();
+        (self.measurements).record_batch(batch, block_count + other_count);
         for row in rows {
             (self.rows).insert_row(row.key, row.demand, Stage::Collecting(batch));
         }
-        let call_count: usize = rows.iter().map(|row| row.demand.contributor_count).sum();
-        self.base_interval_ms = BASE_INTERVAL_MS.min(INTERVAL_MS_PER_BANK * call_count as f64);
+        self.base_interval_ms = compute_base_interval_ms(rows);
         let rows = rows.iter().map(|row| row.key).collect();
         self.decisions.push(Decision::Collect { group, rows });
     }

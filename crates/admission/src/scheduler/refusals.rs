@@ -20,7 +20,7 @@ pub fn select_reason(class: RowClass, live_reason: Refusal) -> Refusal {
     }
 }
 
-impl<K: Copy + Ord> Scheduler<K> {
+impl<K: Copy + Default + Ord> Scheduler<K> {
     pub(super) fn refuse_row(&mut self, key: K, refusal: Refusal) {
         let is_stale = (self.rows.get_new_row(key)).is_some_and(|row| self.is_stale(&row));
         if let Some((demand, _)) = self.rows.get_row(key) {
@@ -47,11 +47,9 @@ impl<K: Copy + Ord> Scheduler<K> {
         load: &ShardLoad,
         is_permitted: impl Fn(K, GroupId) -> bool,
     ) -> Vec<QueuedRow<K>> {
-        let fastest_group = (load.groups.iter()).min_by(|left, right| {
-            left.required_ms
-                .max(left.overload_ms)
-                .total_cmp(&right.required_ms.max(right.overload_ms))
-        });
+        let get_required_ms = |group: &GroupLoad| group.required_ms.max(group.overload_ms);
+        let fastest_group =
+            (load.groups.iter()).min_by_key(|group| get_required_ms(group).to_bits());
         let min_ms = self.measurements.window.delay.predict_ms(0.0, self.now);
         loop {
             let mut rows = self.rows.queue.list_leading_rows();
@@ -97,10 +95,8 @@ impl<K: Copy + Ord> Scheduler<K> {
             (supply.can_supply(demand.block_count) || self.has_recent_batch(supply.group))
                 && is_permitted(row.key, supply.group)
         };
-        let (last_start, wait_end) = (
-            demand.cutoff.subtract_ms(required_ms as u64),
-            row.compute_wait_end(),
-        );
+        let last_start = demand.cutoff.subtract_ms(required_ms as u64);
+        let wait_end = row.compute_wait_end();
         if last_start <= now {
             Ok(Refusal::Cutoff)
         } else if row.batch.is_none() && !load.groups.iter().any(can_supply) {
@@ -124,9 +120,10 @@ impl<K: Copy + Ord> Scheduler<K> {
         let (now, is_overloaded) = (self.now, self.is_overloaded(self.now));
         if !self.rows.queue.has_new_rows() {
             self.unreviewed_keys.clear();
-            return self.forecaster.end_backlog();
+            self.forecaster.backlog = None;
+            return;
         }
-        self.forecaster.start_backlog(now);
+        (self.forecaster.backlog).get_or_insert((now, Default::default()));
         if now < self.review_time {
             return self.request_poll(self.review_time);
         }
@@ -135,14 +132,15 @@ impl<K: Copy + Ord> Scheduler<K> {
         let window = &self.measurements.window;
         let (backlog_start, forecast) =
             (self.forecaster).compute_forecast(load, window, is_overloaded, now);
+        let is_excess =
+            self.rows.queue.compute_offered_rate() > RATE_MARGIN_FACTOR * window.proven_rate;
         // An overloaded shard never catches up, so the backlog of a stall would only bring every row near its cut-off.
         if is_overloaded
             && backlog_start.max(self.stale_until) < self.measurements.stall_end
-            && (window.has_queue()
-                || self.rows.queue.compute_offered_rate() > RATE_MARGIN_FACTOR * window.proven_rate)
+            && (window.has_queue() || is_excess)
             && GROWTH_FACTOR * window.smoothed_rate > window.proven_rate
         {
-            if self.rows.queue.compute_offered_rate() <= RATE_MARGIN_FACTOR * window.proven_rate {
+            if !is_excess {
                 self.overloaded_until = now;
             }
             self.stale_until = now.subtract_ms(REVIEW_MS);

@@ -76,7 +76,7 @@ fn four_shards_space_their_batches_four_times_as_far_as_one() {
         build_demand(0, 3000, RowClass::New),
     );
     let scheduler = &mut create_scheduler([demand]);
-    scheduler.set_shard_count(4);
+    scheduler.set_environment(4, Default::default());
     assert_eq!(poll_at(scheduler, &groups, 0), [build_batch(0, &[0])]);
     scheduler.enqueue_row(1, demand, START.add_ms(1));
     assert_eq!(poll_at(scheduler, &groups, 31), []);

@@ -1,4 +1,4 @@
-//! The requirements that the scheduler misses with the default seed, each with a bound on its size. Their tests are
+//! The requirements that the scheduler misses, with the default seed unless they name another, each with a bound on its size. Their tests are
 //! expected failures, and enforce all their other requirements. `journal/admission-latency-and-queue.md` has the causes.
 
 #[rustfmt::skip]
@@ -23,5 +23,9 @@ pub const KNOWN_MISSES: &[(&str, f64)] = &[
     ("review, LeaderLink, 20 ms, 70/s: percent unused", 29.0),
     ("review, SharedHost, 20 ms, 350/s: percent unused", 35.0),
     ("review, SharedHost, 20 ms, 70/s: percent unused", 27.0),
+    ("seed 303, loss of capacity: percent late", 5.0),
+    ("seed 310, very low capacity: percent late", 1.1),
+    ("seed 403, failover: percent refused or late", 2.2),
+    ("short timeouts beside 800/s: percent refused or late", 20.0),
     ("very slow votes: percent refused or late", 7.0),
 ];

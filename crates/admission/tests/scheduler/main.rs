@@ -7,6 +7,7 @@ mod changing_loads;
 mod decisions;
 mod known_misses;
 mod model;
+mod other_seeds;
 mod overload;
 mod recovery;
 mod small_shard;

@@ -548,7 +548,7 @@ impl Model<'_> {
             return;
         }
         let path = self.compute_path_delays(now.0.saturating_sub(PATH_REPORT_AGE_MS));
-        self.scheduler.set_path_delays(path);
+        self.scheduler.set_environment(1, path);
         let supplies = Vec::from_iter(self.groups.iter().map(|group| group.supply));
         // Each bank operates members of every twelfth group.
         let is_permitted = |index: usize, group: GroupId| {

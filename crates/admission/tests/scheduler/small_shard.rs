@@ -48,3 +48,24 @@ fn backlog_with_long_timeouts_costs_a_small_bank_nothing() {
     let jobs = run_small_shard(loads.into(), None);
     require_on_time(jobs.iter().filter(|job| job.bank == 1));
 }
+
+/// The jitter alone costs the small bank nothing.
+#[test]
+#[should_panic(expected = "only known misses")]
+fn backlog_on_busy_hosts_costs_a_small_bank_nothing() {
+    let mut requirements = Requirements::default();
+    for other_rate in [50.0, 800.0] {
+        let loads = [(0, other_rate, 30_000), (1, 10.0, 400)].map(|(bank, rate, timeout_ms)| {
+            build_bank_load(bank, rate, timeout_ms, 0..DURATION_MS)
+        });
+        let jobs = run_scenario(&Scenario {
+            group_count: 2,
+            capacity: 500.0,
+            jitter_ms: 30.0,
+            loads: loads.into(),
+            ..build_peak_scenario(1)
+        });
+        let name = format!("short timeouts beside {other_rate}/s");
+        requirements.require_all_on_time(&name, jobs.iter().filter(|job| job.bank == 1));
+    }
+}

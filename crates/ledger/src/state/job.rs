@@ -19,7 +19,7 @@ const JOB_OVERHEAD_BYTES: u64 = 1024;
 
 /// Identifies a job. It includes the submitter, because a contributor learns a job's ID before the
 /// ledger does and could otherwise take it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobKey {
     /// The submitter.
     pub bank: BankId,
