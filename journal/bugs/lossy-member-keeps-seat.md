@@ -45,4 +45,5 @@ So the evidence that finds this member sooner also evicts healthy ones, and a tr
 
 It is the scheduler's cold start. Three of the seeds 0 to 23 fail, each by a refusal 0.6 to 1 s after the shard's first check, with a nearly full stock.
 The window then has 7 to 15 rows, and 12 to 22 wait. The measured delay has risen to over 340 ms from about 116, which fits one retransmission timeout of 220 ms among so few rows.
-Any change of timing moves those timeouts to other seeds. No fix was tried.
+Any change of timing moves those timeouts to other seeds: with the followers' measured latency, the seeds 2 and 23 fail. No fix was tried.
+In the scheduler's model, one commit of a cold group that is 220 ms late refuses 19 checks, at a third of the capacity: `lost_packet_refuses_nothing_on_a_cold_shard` is expected to fail.

@@ -69,3 +69,21 @@ fn backlog_on_busy_hosts_costs_a_small_bank_nothing() {
         requirements.require_all_on_time(&name, jobs.iter().filter(|job| job.bank == 1));
     }
 }
+
+/// The stall is one retransmission timeout of the first commit, at a third of the capacity.
+#[test]
+#[should_panic(expected = "only known misses")]
+fn lost_packet_refuses_nothing_on_a_cold_shard() {
+    let jobs = run_scenario(&Scenario {
+        group_count: 1,
+        bottleneck: Bottleneck::Workers,
+        capacity: 75.0,
+        loads: vec![build_bank_load(0, 25.0, 3000, 0..DURATION_MS)],
+        fault: Some((50, Fault::Stall(220))),
+        ..build_peak_scenario(20)
+    });
+    let mut requirements = Requirements::default();
+    requirements.require_all_on_time("cold, lost packet", jobs.iter());
+    let later_jobs = jobs.iter().filter(|job| job.arrival_ms >= 4000);
+    requirements.require_all_on_time("cold, lost packet, later", later_jobs);
+}
