@@ -18,7 +18,7 @@ The leader leaves out a bank whose calls have had no answer for 2 s, which is me
 
 **Test.** `bank_whose_full_link_stalls_its_votes_is_never_missing`.
 
-**Cost.** If the leader's calls to a bank are cut within 10 s of a queue there, and its heartbeats show nothing, checks get 429 instead of an incomplete verdict for the rest of those 10 s.
+**Cost.** If the leader's calls to a bank are cut within 10 s of a queue there, and its heartbeats show nothing, checks get 429 instead of an incomplete verdict for the rest of those 10 s. That exceeds the documented 4.5 s, so `bank_whose_calls_stop_after_a_queue_is_missing_in_time` is expected to fail.
 The link's goodput is not better: at 0.7 times the needed rate, a third to a half of the checks are refused. A saved job that is collected again can still end incomplete.
 
 **What remains.** Those four were not traced. A link that stalls before a vote has shown its queue looks like a bank that the leader cannot call, which must be left out.

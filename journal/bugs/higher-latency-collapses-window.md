@@ -41,6 +41,7 @@ On processes, the script had all 6,012 checks approved, and a cold shard at 150 
 In the model, a cold threefold overload at 150 ms now uses 50 to 100% of the capacity, where it used 17 to 80%.
 On the seeds 401 to 403, which nothing was tuned on, the 15 misses with slow disks are gone, and no other kind of miss is more frequent or larger.
 
-**Cost.** A probe's answer has two more fields.
+**Cost.** A probe's answer has two more fields. The model's reports are exact and 900 ms old, while real probes and writes also wait for a CPU. So the baselines can rise with the queue of a saturated host.
+In alternating runs on a busy machine, `test_load.py`'s saturated host had 95 to 98% on time, and 95 to 100% before. One further run had 91%. Its full ledger links had all of 377 to 398 checks on time, as before. Each ran three times.
 
 **What remains.** A latency that only the agents or the workers have is still inferred. If all votes suddenly take 500 ms longer, half of the checks are refused for 4 s, as before: `long_sudden_delay_of_all_votes_refuses_nothing` is expected to fail.

@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::recent_peak::RecentPeak;
-use crate::slow_leader::LATENCY_WINDOW;
 use crate::{Config, ReplicaIndex, SegmentCounts};
 
 /// The window of the minimum round trip, and so the lifetime of a sample.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// The window of a replica's [`Health`]. It spans two rounds of probes.
 const HEALTH_WINDOW: Duration = Duration::from_millis(1200);
+/// The window of the leader's latency. One stall, however long, makes it slow for only this long.
+pub(crate) const LATENCY_WINDOW: Duration = Duration::from_millis(400);
 /// The longest round trip that timeouts follow.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A replica is never slow for exceeding its peers' latency by less than this.

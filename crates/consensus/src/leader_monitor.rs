@@ -11,12 +11,12 @@ use tokio::time::{Instant, sleep_until};
 use crate::applier::Raft;
 use crate::exclusion::Exclusion;
 use crate::handover::{hand_over_leadership, resign_leadership};
-use crate::latency::MAX_ROUND_TRIP;
+use crate::latency::{LATENCY_WINDOW, MAX_ROUND_TRIP};
 use crate::link_test::LinkTest;
 use crate::peer::spawn_probe;
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
-use crate::slow_leader::{CHECK_INTERVAL, LATENCY_WINDOW, SlowLeaderDetector};
+use crate::slow_leader::{CHECK_INTERVAL, SlowLeaderDetector};
 use crate::types::{Ballot, LogId};
 use crate::{ReplicaIndex, Role};
 

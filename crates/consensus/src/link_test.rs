@@ -8,9 +8,10 @@ use std::sync::{Arc, OnceLock};
 use tokio::time::Instant;
 
 use crate::ReplicaIndex;
+use crate::latency::LATENCY_WINDOW;
 use crate::peer::request_transfer_test;
 use crate::shared::Shared;
-use crate::slow_leader::{LATENCY_WINDOW, SlowLeaderDetector};
+use crate::slow_leader::SlowLeaderDetector;
 
 /// A successor must be able to send this multiple of the leader's rate.
 const MIN_RATE_FACTOR: f64 = 2.0;

@@ -5,12 +5,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::latency::Latencies;
+use crate::latency::{LATENCY_WINDOW, Latencies};
 
 /// The time between two checks of a leader.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// The window of the leader's latency. One stall, however long, makes it slow for only this long.
-pub(crate) const LATENCY_WINDOW: Duration = Duration::from_millis(400);
 /// The leader hands over when it has been slow for this much longer than it has not.
 const SLOW_DURATION_LIMIT: Duration = Duration::from_secs(1);
 

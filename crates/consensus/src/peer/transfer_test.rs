@@ -8,8 +8,8 @@ use tokio::time::Instant;
 
 use super::client::call_peer;
 use super::message::{MAX_TEST_BYTES, Request, TransferTest};
+use crate::latency::LATENCY_WINDOW;
 use crate::shared::Shared;
-use crate::slow_leader::LATENCY_WINDOW;
 use crate::{NetworkError, ReplicaIndex};
 
 const CHUNK_BYTES: u32 = 1 << 20;

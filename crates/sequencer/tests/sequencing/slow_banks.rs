@@ -210,6 +210,31 @@ fn bank_whose_full_link_stalls_its_votes_at_once_is_never_missing() {
     check_full_link(200);
 }
 
+/// The votes fall behind in the second second and then stop, while the heartbeats stay prompt.
+#[test]
+#[should_panic(expected = "JOB13: the outage is detected late")]
+fn bank_whose_calls_stop_after_a_queue_is_missing_in_time() {
+    let mut world = World::new(1, 20);
+    world.script = Box::new(|exchange| match exchange.time_ms {
+        _ if exchange.agent.bank != LENDER => {}
+        time_ms @ 1000..2000 => exchange.latency_ms = Some(LATENCY_MS + (time_ms - 1000) / 2),
+        2000.. => exchange.latency_ms = None,
+        _ => {}
+    });
+    let submissions = Vec::from_iter((0..15_000).step_by(50).map(|time_ms| {
+        world.run_until(time_ms);
+        (time_ms, world.submit_check())
+    }));
+    world.run_until_answered();
+    let refusals = (submissions.iter()).filter(|(_, key)| world.answers[key].result.is_err());
+    let last_ms = refusals.map(|&(time_ms, _)| time_ms).max().unwrap_or(0);
+    assert!(last_ms < 13_000, "last_ms is {last_ms}");
+    assert!(
+        last_ms <= 6500,
+        "JOB13: the outage is detected late: last_ms is {last_ms}"
+    );
+}
+
 /// A pause of the leader counts as an overload.
 #[test]
 fn short_silence_is_no_outage_while_the_shard_is_overloaded() {
