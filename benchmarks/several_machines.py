@@ -79,7 +79,7 @@ def prepare_cluster(options: argparse.Namespace) -> None:
     layout = options.groups, options.agent_hosts, options.agents_per_bank
     processes = list_processes(*layout)
     plan = "[settings]\nrequire_consortium_wide = false\n"
-    plan += 'borrower_id_format = { pattern = "borrower-[0-9]{6}" }\n'
+    plan += 'borrower_id_format = { pattern = "(borrower|racer)-[0-9]{6}" }\n'
     for index, (host_index, name, lines) in enumerate(processes):
         host, port = options.host_template.format(host_index), FIRST_PORT + 3 * index
         plan += f'[[process]]\nname = "{name}"\naddress = "{host}:{port}"\n'
