@@ -144,3 +144,15 @@ The run's 627 racing checks got 422, since their IDs do not fit the format of `s
 
 **Question.** The scheduler now takes the round trip and the fsync time from the replicas' probes. On separate machines, does it keep the goodput and the share on time of cbfbf599 under overload, and does it change the cold start beside a starved machine?
 Earlier controllers passed the model and failed only there. And do racing holds stay right on separate machines?
+
+One run each, with 21fdfdde first. The hypervisor withheld up to 61% of single agent machines' time, unevenly, so only large differences mean anything.
+
+| Load | cbfbf599 | 21fdfdde |
+|---|---|---|
+| 7,000/s offered at 2 ms: goodput, and late checks | 1,983/s, 0 | 2,106/s, 0 |
+| 4,000/s, with one agent machine held to a third | 1,204/s, 233 | 1,810/s, 0 |
+| 2,400/s at 20 ms, with that machine and two agents for each bank | 515/s, 5.7% | 341/s, 17.6% |
+| A cold start at 500/s in that layout | 48% refused in the first 10 s | No result: a load process missed the start time |
+
+No run had a violation or an incomplete verdict. **The third row misses the target of 99.9% on time, and is worse than before.** It was not repeated.
+The run with racing holds gave no result: its load process lost a request for an account on the one machine that had all 120 agents. The series took 30 core-hours.

@@ -197,7 +197,7 @@ A script checked that each named test is in the source, and that it is marked as
 | KH6 | No approval while a bank is missing | no fix | P11 requires it, since that bank may hold the debt. `bank_reports_its_own_outage_and_a_second_outage_is_424` asserts it. No new attempt. [Entry](consortium-checks.md). |
 | KH7 | A stopped shard's keys get 503 | no fix | That shard may have the key's job. Issued keys avoid it: `issued_keys_avoid_a_paused_shard`. No new attempt. [Entry](shard-outage.md). |
 | KH8 | A large fence stops the sibling | open | `fence_of_very_many_budgets_stops_no_other_borrower` (xfail). [Entry](bugs/one-agent-stops-its-sibling.md). |
-| KH9 | After a sole shard's recovery, a bank needs all agents | no fix | The silent agent may have approved a hold in the lost entries. `--not-rolled-back` avoids it. `bank_contributes_after_the_recovery_of_the_sole_shard_while_an_agent_is_down` (xfail). [Entry](leads-holds.md#outages-that-stay). |
+| KH9 | After a sole shard's recovery, a bank needs all agents | open | The silent agent may have approved a hold in the lost entries. That has no fix. [A lossless recovery](bugs/lossless-recovery-keeps-bank-missing.md) waits too, and has no attempt. `bank_contributes_after_the_recovery_of_the_sole_shard_while_an_agent_is_down` (xfail). [Entry](leads-holds.md#outages-that-stay). |
 | KH10 | A new or fenced agent waits for every shard | open | No fix with two shards. A design for three or more was rejected unbuilt. `agent_without_its_file_contributes_while_one_of_three_shards_is_down` (xfail). [Entry](leads-holds.md#outages-that-stay). |
 | KH11 | A client was cut from the leader for 10 minutes | fixed | `leadership_moves_after_every_new_cut_of_one_client`. [Entry](bugs/unreachable-leader-keeps-leading.md). |
 | KH12 | A shard waits for three agreeing clocks | no fix | It could otherwise break P3. `a_shard_whose_clocks_all_step_waits_until_three_agree` asserts it. No new attempt. [Entry](ledger-time-needs-three-clocks.md). |

@@ -127,6 +127,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Recoveries and backups
 
+- [After a recovery with `--not-rolled-back`, a bank waits for all its agents](lossless-recovery-keeps-bank-missing.md)
 - [An abandoned forced recovery dropped jobs that had survived the outage](abandoned-force-drops-earlier-jobs.md)
 - [An abandoned forced recovery dropped a healthy shard's jobs](abandoned-force-drops-later-jobs.md)
 - [The return of a replica that was forced alone started a history](abandoned-force-starts-late-history.md)

@@ -6,6 +6,6 @@ Found by an independent model tester. It stays open.
 
 **Cause.** The totals have a joint loan once, so that row adds nothing. The count may be one too high, since a client also counts the row of totals that its query returns.
 
-**No fix exists.** The damaged file is, byte for byte, what a client prints for a correct book with a sole loan. Only the refusal of one of the two documented forms of the count would tell them apart. `TRL,N` has one meaning, and shows the loss.
+**No fix keeps the documented forms.** The damaged file is, byte for byte, what a client prints for a correct book with a sole loan. Refusing a count that is one too high would refuse psql's output of the documented query without `TRL`. `TRL,N` has one meaning, and shows the loss.
 
 **Test.** `loss_of_a_joint_holders_row_under_a_clients_row_count_is_refused` is the expected failure.

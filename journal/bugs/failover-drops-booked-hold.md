@@ -16,8 +16,10 @@ Found by an independent model tester.
 
 **Tests.** `booked_hold_counts_again_only_if_a_failover_can_have_lost_its_loan`, `promoted_standby_names_the_bookings_that_it_can_lack`, and the tester's script. The mutation `hold-ignores-failover` reverts the fix.
 
-**Cost.** A loan that was booked within about a second of the last replayed commit counts again if it is repaid while its claim is stored.
+**The first fix was incomplete.** A second independent model tester and a model review showed that a stored `as_of` precedes the commit, and that a standby or a server that has replayed no commit reports no time. A booking now has the ledger time of its observation, and a server without that time can lack every booking.
 
-**Open.** The server forgets that time at its next restart, and a claim is removed a week after its booking or at its expiry. A restore from a dump, or a crash without `synchronous_commit`, starts no timeline. The bank's book is then wrong in the same way as for any other lost loan.
+**Cost.** A hold counts again once its loan is repaid, for as long as its claim is stored, if the loan was booked after the last replayed commit or the server reports no such time. That includes a lost loan that was booked again. This regression stays, since it declines where the old bug approved.
+
+**Open.** A crash or a second failover replaces the server's time with a later one, and a server whose clock is ahead reports a later one too. A claim is removed a week after its booking or at its expiry. A restore from a dump, or a crash without `synchronous_commit`, starts no timeline. The bank's book is then wrong in the same way as for any other lost loan.
 
 The tester also returned to an earlier CSV export under a later `as_of`, which drops the hold likewise. That `as_of` is untrue, and the manual now says so.

@@ -73,13 +73,25 @@ A further independent model tester showed both on processes with 2b2fb5bb. The f
 | **The same, only for claims from before each observation** | Chosen. Each age is a lower bound by construction. |
 
 **Fix.** [A hold ends by the larger of two measured ages](../expiry-clock.md#design), its shard's and the agents'. It now also ends in time while its shard is silent.
-A funding measures the claim's age by the replicas' wall clocks, for which the claim stores its shard's lead.
+A funding measures the claim's age by the replicas' wall clocks, and adds the stops in which a leading ledger time stood still.
 
 **Tests.** `hold_that_expires_in_a_stop_stays_expired_when_its_shard_resumes_at_the_former_time`, `stop_from_before_a_hold_does_not_count_at_a_sibling_that_returns_after_a_step`, `hold_ends_in_time_while_its_shard_is_stopped`,
 `expired_hold_is_not_funded_after_a_stop_that_has_only_reduced_the_lead_of_its_shard`, and the seeded tests of `ages.rs`. The first four fail on cbfbf599. The testers' six runs on processes pass.
 
 **Cost.** A claim has about 15 more bytes. Each join asks the siblings once. The shards no longer store what agents have measured, so a stop extends a hold if every file is lost at any later time, and not only before the shard is back.
-`time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` asserted the former, and is gone with the tests of the deleted functions. Holds from before the upgrade have only their shard's age.
+`time_that_an_agent_has_counted_in_a_gap_outlasts_its_file` asserts the former, and is now an expected failure.
+
+**A further independent model tester found five regressions of that fix, and two older bugs.** The recorder's 24 runs had one violation in 123,000 assertions on holds, which was the fourth row.
+
+| Find | Repair | Test |
+|---|---|---|
+| Wrong approval: a claim ended by its age while its stopped shard could still approve its job | An unsettled claim lasts until its shard's time passes its deadline | `claim_counts_for_as_long_as_its_stopped_shard_can_approve_its_job` |
+| Wrong funding: a claim of 28eb9ef9 had no age, and returned after a crash | Agents continue each shard's measured time for those claims, as one more observation | Only the tester's script |
+| Wrong funding at a sibling without the age, and a needless 503 after slow clocks were corrected | The shard sums the time that its stops have taken from its lead. That replaces the lead in the claim. | `hold_is_funded_after_a_correction_of_clocks_that_were_behind`, and that of the lead above |
+| A hold was late by its request's wait for the ledger | The claim stores that wait | `wait_of_a_request_extends_no_hold` |
+| Older wrong approval: a retired shard's claims ended early by a heir whose clocks had stepped ahead | They go by the heir's deletion time, which subtracts all its gaps | `heir_whose_clocks_have_stepped_ahead_of_the_retired_shards_ends_no_hold_early` |
+| A sibling that was down since before a hold counts it again after a stop, while no other agent runs | None. It is a decline, and the former design's answer to it ended holds early. | Expected failure |
+| The 65th process's observation displaces the first's | None. Each frame of the file has all observations. | None of its own |
 
 **Open.** A funding needs an upper bound on the age, and has only the replicas' wall clocks for the time of a stop. If those fall behind during the hold's life, and the funding agent lacks the age that another has measured, no running process can tell the stop from none.
 The remaining choice is to refuse every funding after every stop of a shard.

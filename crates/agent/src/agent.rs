@@ -7,7 +7,8 @@ use std::{
 };
 
 use bulwark_contributor::KeyCache;
-use bulwark_holds::HoldKeeper;
+use bulwark_holds::{BootTime, HoldKeeper};
+use bulwark_journal::Uptime;
 use bulwark_messages::{document::JobDocument, ledger_api::JobRecord};
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_submitter::Submitter;
@@ -65,6 +66,17 @@ pub struct Agent {
     verifying_key: KeyCache<PublicKey>,
 }
 
+pub fn read_boot_time() -> BootTime {
+    let Uptime {
+        boot_id,
+        elapsed_ms,
+    } = Uptime::now();
+    BootTime {
+        boot_id,
+        elapsed_ms,
+    }
+}
+
 impl Agent {
     pub fn new(
         id: AgentId,
@@ -94,7 +106,7 @@ impl Agent {
                 id.index,
                 &secret,
                 &fs::read(&hold_path).unwrap_or_default(),
-                crate::hold_host::read_boot_time(),
+                read_boot_time(),
             ),
             hold_path,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index, future_books)),

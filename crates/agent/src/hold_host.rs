@@ -10,7 +10,6 @@ use std::{
 use bulwark_holds::{
     BookedLoans, BootTime, FileWrite, Host, JobOutcome, timing::REPLICATION_TIMEOUT,
 };
-use bulwark_journal::Uptime;
 use bulwark_messages::{agent_api::AgentRequest, document::JobDocument};
 use bulwark_positions::{FundedLoan, LookupRequest};
 use bulwark_storage::replace_private_file;
@@ -27,7 +26,11 @@ use bulwark_types::{
 use bytes::Bytes;
 use rand::CryptoRng;
 
-use crate::{agent::Agent, ledger::LedgerError, shard::Shard};
+use crate::{
+    agent::{Agent, read_boot_time},
+    ledger::LedgerError,
+    shard::Shard,
+};
 
 /// Why a bank that no check asks can neither place nor fund a hold.
 pub const INQUIRY_ONLY_CAUSE: &str = "needs a bank that contributes, and this one is inquiry-only";
@@ -79,17 +82,6 @@ pub async fn report_hold_faults_forever(agent: &Agent, on_started: impl FnOnce()
     loop {
         fault = agent.holds.watch_fault(fault.as_deref()).await;
         agent.readiness.set_fault("holds", fault.clone());
-    }
-}
-
-pub fn read_boot_time() -> BootTime {
-    let Uptime {
-        boot_id,
-        elapsed_ms,
-    } = Uptime::now();
-    BootTime {
-        boot_id,
-        elapsed_ms,
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bulwark_types::ids::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -35,6 +36,16 @@ impl BootTime {
 pub(crate) struct ProcessTime {
     process_id: [u8; 8],
     uptime_ms: i64,
+}
+
+impl ProcessTime {
+    /// Returns the time 0 of the clock of `shard`, from which the claims of format version 1 are measured.
+    pub fn from_shard(shard: ShardId) -> Self {
+        Self {
+            process_id: u64::from(shard.0).to_le_bytes(),
+            uptime_ms: 0,
+        }
+    }
 }
 
 /// The age in milliseconds of each observed time, as a file or a sibling gets it.

@@ -52,6 +52,8 @@ pub(crate) struct Booking {
     pub as_of: Timestamp,
     /// Of that book's database.
     pub timeline: u32,
+    /// A ledger time that follows the loan's commit.
+    pub seen_at: Timestamp,
     pub funding: Funding,
 }
 
@@ -120,8 +122,10 @@ pub(crate) struct Claim {
     pub expires_at: Timestamp,
     /// Follows the start of the time to live. Format version 1 lacks it.
     pub created_at: Option<ProcessTime>,
-    /// By how much `deadline` and `expires_at` are ahead of the replicas' wall clocks.
-    pub lead_ms: u64,
+    /// By how much the start of the time to live precedes `created_at`.
+    pub initial_age_ms: u32,
+    /// The `lost_ms` of the clock of `shard` at that time.
+    pub lost_ms: u64,
     /// Orders the changes. It is 0 while the state follows from the job.
     pub version: u64,
     pub state: ClaimState,
@@ -183,6 +187,11 @@ impl Claim {
             copy_shard: None,
             ..self.clone()
         })
+    }
+
+    /// Returns a ledger time that does not follow the start of the time to live.
+    pub fn get_start_time(&self) -> Timestamp {
+        self.deadline.subtract_ms(self.timeout_ms.into())
     }
 
     pub fn is_released(&self) -> bool {

@@ -7,7 +7,10 @@ use std::collections::BTreeMap;
 
 use bulwark_types::{expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
 
-use crate::{ages::Ages, claim::Claim};
+use crate::{
+    ages::{Ages, ProcessTime},
+    claim::Claim,
+};
 
 /// The clocks at one instant.
 pub(crate) struct ExpiryClocks {
@@ -30,37 +33,48 @@ impl ExpiryClocks {
 
     /// Returns the time to compare with the `expires_at` of `claim`, which is in the time of its own shard.
     pub fn get_time(&self, claim: &Claim) -> Timestamp {
-        let start = (claim.deadline).subtract_ms(claim.timeout_ms.into());
+        let start = claim.get_start_time();
         let shard_time = match self.shards.get(&claim.shard) {
             Some(clock) => clock.as_ref().map(|clock| clock.get_time_since(start)),
+            // `start` has no meaning in another shard's time.
             None => (self.shards.values().flatten())
-                .map(|clock| clock.get_foreign_time_since(start))
+                .map(ExpiryClock::get_deletion_time)
                 .min()
                 .max(
                     (self.retired_shards.get(&claim.shard))
                         .map(|clock| clock.get_time_since(start)),
                 ),
         };
-        let age_ms = claim.created_at.and_then(|time| self.ages.get_age_ms(time));
-        (shard_time.max(age_ms.map(|age_ms| start.add_ms(age_ms)))).unwrap_or_default()
+        let shard_time = shard_time.unwrap_or_default();
+        let (time, origin) = match claim.created_at {
+            Some(time) => (time, start.add_ms(claim.initial_age_ms.into())),
+            None => (ProcessTime::from_shard(claim.shard), Timestamp(0)),
+        };
+        // Only the shard's time ends a job, which can be approved until then.
+        let may_be_live = claim.is_unsettled() && shard_time <= claim.deadline;
+        let age_ms = self.ages.get_age_ms(time).filter(|_| !may_be_live);
+        age_ms.map_or(shard_time, |age_ms| shard_time.max(origin.add_ms(age_ms)))
     }
 
     /// Returns the latest time that any agent can have compared with the `expires_at` of `claim`. That agent may have
-    /// measured time that this one lacks, so this follows the replicas' wall clocks from the claim's creation.
+    /// measured time that this one lacks, so this follows the replicas' wall clocks, and adds what ledger time has lost.
     pub fn get_latest_time(
         &self,
         claim: &Claim,
         get_ledger_time: impl Fn(ShardId) -> Option<Timestamp>,
     ) -> Timestamp {
-        let read_wall_clock = |shard: &ShardId| {
-            let lead_ms = self.shards.get(shard)?.as_ref()?.lead_ms;
-            Some(get_ledger_time(*shard)?.subtract_ms(lead_ms))
-        };
-        (read_wall_clock(&claim.shard))
+        let get_clock = |shard: &ShardId| self.shards.get(shard)?.as_ref();
+        let read_wall_clock =
+            |shard: &ShardId| Some(get_ledger_time(*shard)?.subtract_ms(get_clock(shard)?.lead_ms));
+        let wall_time = (read_wall_clock(&claim.shard))
             .or_else(|| self.shards.keys().filter_map(read_wall_clock).min())
-            .unwrap_or_default()
-            .add_ms(claim.lead_ms)
-            .max(self.get_time(claim))
+            .unwrap_or_default();
+        let shard_time = match get_clock(&claim.shard).or(self.retired_shards.get(&claim.shard)) {
+            Some(clock) => (wall_time.max(clock.get_time_since(claim.get_start_time())))
+                .add_ms(clock.lost_ms.saturating_sub(claim.lost_ms)),
+            None => wall_time,
+        };
+        shard_time.max(self.get_time(claim))
     }
 
     /// Returns the time to compare with any claim's removal time.

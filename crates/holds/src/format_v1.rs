@@ -72,7 +72,8 @@ impl From<ClaimV1> for Claim {
             timeout_ms: *TIMEOUT_RANGE_MS.end(),
             expires_at: claim.expires_at,
             created_at: None,
-            lead_ms: 0,
+            initial_age_ms: 0,
+            lost_ms: 0,
             version,
             state,
         }

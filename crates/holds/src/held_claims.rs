@@ -90,7 +90,7 @@ impl HeldClaims {
                 book.as_of.is_none_or(|as_of| as_of >= booking.as_of)
                     && !book
                         .origin
-                        .can_lack_booking(booking.timeline, booking.as_of)
+                        .can_lack_booking(booking.timeline, booking.seen_at)
             });
             !has_loan && !follows_booking
         });

@@ -33,7 +33,7 @@ use tokio::{
 pub use self::requests::NewClaim;
 use self::{changes::Attempts, shard_sync::list_stored_forms};
 use crate::{
-    ages::{AgeClock, BootTime},
+    ages::{AgeClock, BootTime, ProcessTime},
     claim::{Claim, ClaimId, ClaimState},
     claim_store::ClaimStore,
     expiry::ExpiryClocks,
@@ -210,6 +210,12 @@ impl State {
         let reports =
             (self.membership.list_shards()).filter_map(|id| Some((id, host.get_expiry_clock(id)?)));
         self.shard_clocks.extend(reports);
+        (self.age_clock).merge_report((self.shard_clocks.iter()).map(|(&id, clock)| {
+            (
+                ProcessTime::from_shard(id),
+                clock.get_time_since(Timestamp(0)).0,
+            )
+        }));
         let mut clocks = self.shard_clocks.clone();
         let shards = (self.membership.list_shards()).map(|id| (id, clocks.remove(&id)));
         ExpiryClocks {

@@ -18,6 +18,8 @@ pub struct ExpiryClock {
     pub time: Timestamp,
     /// By how much `time` is ahead of the replicas' clocks, after those have stepped back.
     pub lead_ms: u64,
+    /// The total of the stops in which `time` has stood still, since it was ahead of those clocks.
+    pub lost_ms: u64,
     /// The start and the end of each step of the clocks or stop of the shard, in ascending order.
     pub gaps: Vec<(Timestamp, Timestamp)>,
 }
@@ -47,6 +49,9 @@ impl ExpiryClock {
         if interval.end < self.time {
             return;
         }
+        if interval.start >= self.time {
+            self.lost_ms += self.lead_ms.saturating_sub(interval.lead_ms);
+        }
         self.gaps.push((self.time, interval.start));
         self.gaps.retain_mut(|(start, end)| {
             *end = interval.start.min(*end);
@@ -68,11 +73,6 @@ impl ExpiryClock {
         self.time.subtract_ms(lengths.sum())
     }
 
-    /// Like [`Self::get_time_since`], for a `start` in the time of any shard.
-    pub fn get_foreign_time_since(&self, start: Timestamp) -> Timestamp {
-        (self.get_time_since(start)).min(self.time.subtract_ms(self.lead_ms))
-    }
-
     /// Returns the latest ledger time since which `duration_ms` have elapsed.
     pub fn find_time_before(&self, duration_ms: u64) -> Timestamp {
         (self.gaps.iter().rev()).fold(self.time.subtract_ms(duration_ms), |time, &(start, end)| {
@@ -82,7 +82,8 @@ impl ExpiryClock {
 
     /// Returns a time that is early for no hold, whenever and wherever that was placed. Copies of holds are deleted by it.
     pub fn get_deletion_time(&self) -> Timestamp {
-        self.get_foreign_time_since(self.find_time_before(1000 * u64::from(MAX_HOLD_TTL_SECONDS)))
+        let start = self.find_time_before(1000 * u64::from(MAX_HOLD_TTL_SECONDS));
+        (self.get_time_since(start)).min(self.time.subtract_ms(self.lead_ms))
     }
 }
 
@@ -121,6 +122,19 @@ mod tests {
     }
 
     #[test]
+    fn a_stop_that_reduces_the_lead_is_lost_and_a_correction_of_the_clocks_is_not() {
+        let mut clock = ExpiryClock::new(Timestamp(1000));
+        for (start_ms, end_ms, lead_ms) in [(0, 2000, 9000), (2000, 3000, 5000), (2000, 4000, 0)] {
+            clock.add_interval(MeasuredInterval {
+                start: Timestamp(start_ms),
+                end: Timestamp(end_ms),
+                lead_ms,
+            });
+        }
+        assert_eq!((clock.lost_ms, clock.gaps.len()), (4000, 0));
+    }
+
+    #[test]
     fn the_limit_on_gaps_makes_nothing_earlier() {
         let mut clock = ExpiryClock::new(Timestamp(1));
         for step in 1..=200 {
@@ -136,9 +150,6 @@ mod tests {
             lead_ms: 4000,
             ..ExpiryClock::new(Timestamp(9000))
         };
-        assert_eq!(
-            clock.get_foreign_time_since(Timestamp(4900)),
-            Timestamp(5000)
-        );
+        assert_eq!(clock.get_deletion_time(), Timestamp(5000));
     }
 }

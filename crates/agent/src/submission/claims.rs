@@ -90,6 +90,7 @@ impl Submission {
                 shard: shard.id,
                 deadline: header.deadline,
                 timeout_ms: submission.timeout_ms,
+                arrived_at: self.arrived_at,
                 ttl_ms: 1000 * u64::from(hold.ttl_seconds),
             };
             let (claim_id, write) = match agent.holds.place_claim(agent, claim).await {

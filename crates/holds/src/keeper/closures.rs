@@ -30,7 +30,8 @@ impl HoldKeeper {
         }
         let book = host.find_booked_loans(&loans).await?;
         self.update_state(|state| {
-            let as_of = book.as_of.unwrap_or(state.get_latest_time(host));
+            let seen_at = state.get_latest_time(host);
+            let as_of = book.as_of.unwrap_or(seen_at);
             for ((claim, loan), _) in
                 (claims.iter().zip(loans).zip(book.is_booked)).filter(|entry| entry.1)
             {
@@ -40,6 +41,7 @@ impl HoldKeeper {
                     booking: Some(Booking {
                         as_of,
                         timeline: book.origin.timeline,
+                        seen_at,
                         funding,
                     }),
                 };

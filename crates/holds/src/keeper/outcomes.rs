@@ -86,7 +86,7 @@ impl HoldKeeper {
         if !self.has_every_sibling(host) {
             self.commit_changes(host, &claims).await?;
             // It can also return after the withdrawal's removal and a recovery, which leaves no proof.
-            let arrival_time = claim.deadline.subtract_ms(claim.timeout_ms.into());
+            let arrival_time = claim.get_start_time();
             if self.state.lock().fences_changed_at >= arrival_time {
                 let claims = [claim.with_state(ClaimState::Declined)];
                 self.merge_claims(&claims);

@@ -10,7 +10,7 @@ use bulwark_types::{
 };
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use rand::Rng;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{HoldError, HoldKeeper, State};
 use crate::{
@@ -42,6 +42,8 @@ pub struct NewClaim {
     pub deadline: Timestamp,
     /// By how much the request's arrival precedes `deadline`.
     pub timeout_ms: u32,
+    /// The request's arrival.
+    pub arrived_at: Instant,
     /// The time to live, from the request's arrival.
     pub ttl_ms: u64,
 }
@@ -68,6 +70,7 @@ impl HoldKeeper {
                 .filter(|&id| state.membership.has_joined((shard, id)))
         };
         let recovery_id = self.wait_for_catch_up(find_recovery_id).await?;
+        let initial_age_ms = new_claim.arrived_at.elapsed().as_millis() as u32;
         let created_at = (self.state.lock().age_clock).read_time(|| host.create_rng().random());
         let claim = Arc::new(Claim {
             recovery_id,
@@ -90,7 +93,8 @@ impl HoldKeeper {
             expires_at: (new_claim.deadline)
                 .add_ms(new_claim.ttl_ms.saturating_sub(new_claim.timeout_ms.into())),
             created_at: Some(created_at),
-            lead_ms: (host.get_expiry_clock(shard)).map_or(0, |clock| clock.lead_ms),
+            initial_age_ms,
+            lost_ms: (host.get_expiry_clock(shard)).map_or(0, |clock| clock.lost_ms),
             version: 0,
             state: ClaimState::Submitted,
         });

@@ -275,24 +275,29 @@ fn booked_hold_counts_beside_an_earlier_book_only() {
 
 /// Books a hold, and returns what it counts on a later timeline that lacks the loan, and has replayed until
 /// `replayed_ms` after the check.
-fn count_cents_after_failover(replayed_ms: u64) -> Option<u64> {
+fn count_cents_after_failover(replayed_ms: Option<u64>) -> Option<u64> {
     run_world(0, 1, 1, async |world| {
         let set_origin = |timeline, time| {
             (world.book_origin).set(bulwark_types::book::BookOrigin {
                 timeline,
-                replayed_until: Some(time),
+                replayed_until: time,
             })
         };
         let (process, start) = (world.get_process(0), world.get_time());
         set_origin(1, start);
         process.run_check(build_request("h-1", 700), Approved).await;
         process.fund_hold(None, None).await.unwrap();
+        // The loan's commit follows the stored `as_of` of its book.
+        world.book_as_of.set(Some(world.get_time()));
         world.book_loan("h-1");
         sleep_ms(5000).await;
         world.booked_loans.borrow_mut().clear();
         assert_eq!(process.count_cents(0).await, Some(0));
         sleep_ms(5000).await;
-        set_origin(2, start.add_ms(replayed_ms));
+        set_origin(
+            2,
+            replayed_ms.map_or(Default::default(), |duration_ms| start.add_ms(duration_ms)),
+        );
         process.count_cents(0).await
     })
 }
@@ -300,22 +305,30 @@ fn count_cents_after_failover(replayed_ms: u64) -> Option<u64> {
 #[test]
 fn booked_hold_counts_again_only_if_a_failover_can_have_lost_its_loan() {
     assert_eq!(
-        [0, 5000].map(count_cents_after_failover),
-        [Some(700), Some(0)]
+        [0, 500, 5000].map(Some).map(count_cents_after_failover),
+        [Some(700), Some(700), Some(0)]
     );
 }
 
 #[test]
 #[should_panic(expected = "HOLD6: neither the hold nor its loan counts")]
-fn hold_whose_booking_a_failover_has_lost_counts_after_a_restart_of_the_new_primary() {
-    // The server then reports its start.
-    let cents = count_cents_after_failover(10_000);
+fn hold_whose_booking_a_failover_has_lost_counts_after_a_crash_of_the_new_primary() {
+    // The server then reports the last commit before its crash.
+    let cents = count_cents_after_failover(Some(10_000));
     assert_ne!(
         cents,
         Some(0),
         "HOLD6: neither the hold nor its loan counts"
     );
     assert_eq!(cents, Some(700));
+}
+
+#[test]
+#[should_panic(expected = "HOLD6: the hold of a repaid loan counts")]
+fn hold_of_a_repaid_loan_does_not_count_beside_a_server_without_a_replay_time() {
+    let cents = count_cents_after_failover(None);
+    assert_ne!(cents, Some(700), "HOLD6: the hold of a repaid loan counts");
+    assert_eq!(cents, Some(0));
 }
 
 #[test]

@@ -289,10 +289,10 @@ fn stop_from_before_a_hold_does_not_count_at_a_sibling_that_returns_after_a_step
     })
 }
 
-/// Lets a hold expire in a stop of its shard, and funds it without the file. `lead_ms` is ledger time's lead at its creation.
+/// Lets a hold expire in a stop of its shard, and funds it without the file. `lead_ms` is ledger time's lead before the stop.
 async fn fund_hold_after_lost_stop(world: &Rc<World>, lead_ms: u64) -> Result<u64, HoldError> {
-    world.clock_lead_ms.set(lead_ms);
     place_hold(world).await;
+    world.clock_lead_ms.set(lead_ms);
     stop_shard(world);
     sleep_ms(TTL_MS + 2000).await;
     assert_expired(&world.get_process(0), 1).await;
@@ -301,6 +301,7 @@ async fn fund_hold_after_lost_stop(world: &Rc<World>, lead_ms: u64) -> Result<u6
     world
         .clock_lead_ms
         .set(lead_ms.saturating_sub(TTL_MS + 2000));
+    world.shards.borrow_mut()[0].lost_ms = lead_ms - world.clock_lead_ms.get();
     world.replace_file(0, Vec::new());
     world.get_process(0).fund_hold(None, None).await
 }
@@ -335,5 +336,89 @@ fn hold_that_only_its_shard_has_ended_stays_expired_at_an_agent_that_starts_duri
         world.unknown_clock.set(Some((0, ShardId(0))));
         world.restart_agent(0);
         assert_expired(&world.get_process(0), 1).await;
+    })
+}
+
+#[test]
+fn hold_is_funded_after_a_correction_of_clocks_that_were_behind() {
+    run_world(0, 1, 1, async |world| {
+        world.clock_lead_ms.set(HOUR_MS);
+        place_hold(world).await;
+        world.clock_lead_ms.set(0);
+        assert_eq!(world.get_process(0).fund_hold(None, None).await, Ok(700));
+    })
+}
+
+#[test]
+fn claim_counts_for_as_long_as_its_stopped_shard_can_approve_its_job() {
+    run_world(0, 1, 2, async |world| {
+        let process = world.get_process(0);
+        let request = Request {
+            ttl_ms: TTL_MS,
+            ..build_request("h-1", 700)
+        };
+        assert!(world.admit_job(&process.place_claim(request).await.unwrap()));
+        stop_shard(world);
+        sleep_ms(2 * TTL_MS).await;
+        assert_eq!(process.count_cents(1).await, Some(700));
+    })
+}
+
+#[test]
+fn wait_of_a_request_extends_no_hold() {
+    run_world(0, 1, 2, async |world| {
+        world.lookup_ms.set(Some(1500));
+        let start = place_hold(world).await;
+        stop_shard(world);
+        sleep_ms(start.add_ms(TTL_MS + 50).get_ms_since(world.get_time())).await;
+        assert_eq!(world.get_process(0).count_cents(1).await, Some(0));
+    })
+}
+
+#[test]
+fn heir_whose_clocks_have_stepped_ahead_of_the_retired_shards_ends_no_hold_early() {
+    run_world(0, 1, 2, async |world| {
+        let start = place_hold(world).await;
+        let gap = (start.subtract_ms(2 * TTL_MS), start.add_ms(HOUR_MS));
+        world.retire_shard(0, 1);
+        sleep_ms(5000).await;
+        world.skip_time(HOUR_MS + 2 * TTL_MS);
+        world.shards.borrow_mut()[1].clock_gap = Some(gap);
+        assert_eq!(world.get_process(0).count_cents(1).await, Some(700));
+    })
+}
+
+async fn assert_no_revival(process: Process) {
+    let cents = process.count_cents(0).await;
+    assert_ne!(cents, Some(700), "HOLD7: an expired hold counts again");
+    assert_expired(&process, 0).await;
+}
+
+#[test]
+#[should_panic(expected = "HOLD7: an expired hold counts again")]
+fn time_that_an_agent_has_counted_in_a_gap_outlasts_its_file() {
+    run_world(0, 1, 1, async |world| {
+        let start = place_hold(world).await;
+        expire_hold(world).await;
+        report_gap(world, 0, start);
+        world.restart_agent(0);
+        sleep_ms(2000).await;
+        world.replace_file(0, Vec::new());
+        assert_no_revival(world.get_process(0)).await;
+    })
+}
+
+#[test]
+#[should_panic(expected = "HOLD7: an expired hold counts again")]
+fn expired_hold_stays_expired_at_an_agent_that_was_down_since_before_it() {
+    run_world(0, 2, 1, async |world| {
+        world.agents.borrow_mut()[1].keeps_boot = true;
+        world.crash_agent(1);
+        let start = place_hold(world).await;
+        expire_hold(world).await;
+        report_gap(world, 0, start);
+        world.restart_agent(1);
+        sleep_ms(2000).await;
+        assert_no_revival(world.get_process(1)).await;
     })
 }

@@ -56,6 +56,7 @@ pub struct TestShard {
     pub clock_gap: Option<(Timestamp, Timestamp)>,
     /// The ledger time that agents have read last, while it is stopped.
     pub stopped_at: Option<Timestamp>,
+    pub lost_ms: u64,
 }
 
 #[derive(Default)]
@@ -76,6 +77,8 @@ pub struct World {
     pub has_lost_secret: Cell<bool>,
     pub inquiry_only_revision: Cell<Option<u64>>,
     pub has_book: Cell<bool>,
+    /// How long a request waits between its arrival and its claim.
+    pub lookup_ms: Cell<Option<u64>>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
     /// By how much the replicas' clocks have stepped back.
     pub clock_lead_ms: Cell<u64>,
@@ -122,6 +125,7 @@ pub fn run_world<T>(
             has_lost_secret: false.into(),
             inquiry_only_revision: None.into(),
             has_book: false.into(),
+            lookup_ms: None.into(),
             clock_steps: RefCell::default(),
             clock_lead_ms: 0.into(),
             unknown_clock: None.into(),
@@ -414,6 +418,7 @@ impl Process {
         deadline: Timestamp,
     ) -> Result<Submission, HoldError> {
         let claim = NewClaim {
+            arrived_at: Instant::now(),
             hold_id: request.hold_id.into(),
             request_id: (request.request_id)
                 .unwrap_or(u64::from_le_bytes(*job_id.0.first_chunk().unwrap())),
@@ -425,6 +430,9 @@ impl Process {
             timeout_ms: TIMEOUT_MS as u32,
             ttl_ms: request.ttl_ms,
         };
+        if let Some(duration_ms) = self.world.lookup_ms.get() {
+            sleep_ms(duration_ms).await;
+        }
         let (claim_id, write) = self.keeper.place_claim(self, claim).await?;
         Ok(Submission {
             claim_id,
@@ -562,6 +570,7 @@ impl Host for Process {
         Some(ExpiryClock {
             time: shard.stopped_at.unwrap_or(time),
             lead_ms: world.clock_lead_ms.get(),
+            lost_ms: shard.lost_ms,
             gaps: Vec::from_iter(
                 world
                     .clock_steps

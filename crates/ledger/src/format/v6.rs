@@ -14,7 +14,7 @@ define_stored_types! {
     read_write;
 
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
-    struct ExpiryClock = bulwark_types::expiry_clock::ExpiryClock { time: u64, lead_ms: u64, gaps: Vec<(u64, u64)> };
+    struct ExpiryClock = bulwark_types::expiry_clock::ExpiryClock { time: u64, lead_ms: u64, lost_ms: u64, gaps: Vec<(u64, u64)> };
     struct MeasuredInterval = bulwark_types::expiry_clock::MeasuredInterval { start: u64, end: u64, lead_ms: u64 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };
 

@@ -39,8 +39,8 @@ pub const SERVER_STATE_QUERY: &str = "
                 (pg_control_recovery()).min_recovery_end_timeline)
             ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
         current_setting('server_version_num'),
-        CASE WHEN NOT pg_is_in_recovery() AND to_regproc('aurora_version') IS NULL THEN (extract(epoch FROM
-            coalesce(pg_last_xact_replay_timestamp(), pg_postmaster_start_time())) * 1000)::bigint END";
+        coalesce(CASE WHEN NOT pg_is_in_recovery() AND to_regproc('aurora_version') IS NULL
+            THEN (extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000)::bigint END, 0)";
 
 /// Lifts the role's `transaction_timeout`, which version 17 has added. `statement_timeout` still applies.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str = "SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) IS NOT NULL";
@@ -60,8 +60,8 @@ pub struct ServerState {
     pub is_read_only: bool,
     /// Tells two servers from two addresses of one.
     pub start_time_us: i64,
-    /// The last commit that a primary has replayed before its promotion, or else its start.
-    pub replayed_until: Option<Timestamp>,
+    /// The last commit that a primary has replayed since its start, or else 0.
+    pub replayed_until: Timestamp,
     pub database: DatabaseId,
 }
 
@@ -150,7 +150,7 @@ impl ServerState {
             is_standby,
             is_read_only: is_standby || is_read_only,
             start_time_us: parse_integer(2)?,
-            replayed_until: row.get(6).map(str::parse).transpose()?.map(Timestamp),
+            replayed_until: Timestamp(parse_integer(6)?.try_into()?),
             database: DatabaseId {
                 system_identifier: parse_integer(3)?,
                 timeline: parse_integer(4)?.try_into()?,

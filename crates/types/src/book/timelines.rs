@@ -13,15 +13,14 @@ use crate::{MAX_AGENT_COUNT, time::Timestamp};
 pub struct BookOrigin {
     /// Each promotion starts a higher one, from 1.
     pub timeline: u32,
-    /// The server has the commits of earlier timelines up to this time.
-    pub replayed_until: Option<crate::time::Timestamp>,
+    /// The server has the commits of earlier timelines up to this time, which is 0 if it does not know.
+    pub replayed_until: crate::time::Timestamp,
 }
 
 impl BookOrigin {
     /// Returns whether a failover can have lost a booking that a book of `timeline` had at `time`.
     pub fn can_lack_booking(self, timeline: u32, time: crate::time::Timestamp) -> bool {
-        (1..self.timeline).contains(&timeline)
-            && self.replayed_until.is_some_and(|limit| limit <= time)
+        (1..self.timeline).contains(&timeline) && self.replayed_until <= time
     }
 }
 
