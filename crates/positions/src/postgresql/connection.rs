@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bulwark_types::time::Timestamp;
 use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
@@ -38,9 +37,7 @@ pub const SERVER_STATE_QUERY: &str = "
             WHEN pg_is_in_recovery() THEN greatest((pg_control_checkpoint()).timeline_id,
                 (pg_control_recovery()).min_recovery_end_timeline)
             ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
-        current_setting('server_version_num'),
-        coalesce(CASE WHEN NOT pg_is_in_recovery() AND to_regproc('aurora_version') IS NULL
-            THEN (extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000)::bigint END, 0)";
+        current_setting('server_version_num')";
 
 /// Lifts the role's `transaction_timeout`, which version 17 has added. `statement_timeout` still applies.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str = "SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) IS NOT NULL";
@@ -60,8 +57,6 @@ pub struct ServerState {
     pub is_read_only: bool,
     /// Tells two servers from two addresses of one.
     pub start_time_us: i64,
-    /// The last commit that a primary has replayed since its start, or else 0.
-    pub replayed_until: Timestamp,
     pub database: DatabaseId,
 }
 
@@ -150,7 +145,6 @@ impl ServerState {
             is_standby,
             is_read_only: is_standby || is_read_only,
             start_time_us: parse_integer(2)?,
-            replayed_until: Timestamp(parse_integer(6)?.try_into()?),
             database: DatabaseId {
                 system_identifier: parse_integer(3)?,
                 timeline: parse_integer(4)?.try_into()?,

@@ -336,6 +336,7 @@ impl Mirror {
             host,
             relation_name,
             currency,
+            origin,
             ..
         } = snapshot;
         let date = match currency {
@@ -371,10 +372,7 @@ impl Mirror {
                 book,
                 date,
                 stored_as_of,
-                origin: bulwark_types::book::BookOrigin {
-                    timeline: host.server.database.timeline,
-                    replayed_until: host.server.replayed_until,
-                },
+                origin,
             }))
             .await;
         self.barrier.complete_read(read_number);

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use bulwark_types::{book::BookVersion, time::Timestamp};
+use bulwark_types::{book::BookOrigin, book::BookVersion, time::Timestamp};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -53,6 +53,7 @@ pub struct SnapshotRequest {
 
 /// A validated book.
 pub struct Snapshot {
+    pub origin: BookOrigin,
     pub book: Book,
     pub host: HealthyHost,
     pub relation_name: String,
@@ -120,10 +121,13 @@ async fn read_snapshot(
         "{READ_COMMITTED} SELECT {}",
         format_milliseconds("pg_last_xact_replay_timestamp()")
     );
-    let replayed_at = match host.server.is_standby {
-        true => (connection.query_row(&replay_query).await.ok())
-            .and_then(|row| parse_milliseconds(row.get(0)?)),
-        false => None,
+    let replay_time = (connection.query_row(&replay_query).await.ok())
+        .and_then(|row| parse_milliseconds(row.get(0)?));
+    let replayed_at = replay_time.filter(|_| host.server.is_standby);
+    // A standby's time can be that of a commit after the failover.
+    let origin = BookOrigin {
+        timeline: host.server.database.timeline,
+        replayed_until: (replay_time.filter(|_| !host.server.is_standby)).unwrap_or_default(),
     };
     // A primary's book is the bank's own, even if it is dated earlier.
     let min_as_of = request
@@ -299,6 +303,7 @@ async fn read_snapshot(
         }
     };
     Ok(Snapshot {
+        origin,
         book,
         host,
         relation_name: layout.relation.name,
