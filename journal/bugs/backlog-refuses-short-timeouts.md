@@ -15,3 +15,4 @@
 **Open.** In one later run on a busy host, the small banks got 22 refusals and 2 expiries in 201 checks. Later runs there lost 47 of 200, and none of 201.
 The model shows it with a jitter of 30 ms: 20% are lost beside the backlog, and none without it. Three in four of those are refused after their collection, since the median check already takes 180 of its 300 ms.
 The queue in flight is at its minimum of 30 ms, so the rest is the window's twice the latency and the backlog's large batches. No further fix was tried. `backlog_on_busy_hosts_costs_a_small_bank_nothing` is expected to fail.
+The script passed in two of three runs of the latest builds, and `test_idle_shard_admits_checks_with_a_short_timeout` in every one of six. It keeps its mark until it has passed twenty times in a row.

@@ -23,9 +23,11 @@ That attempt is the commit "Count slow disks in the bounds of the scheduler's ta
 | **A bank's first row blocked its others.** It lacked the 1.2 s that a batch needed, and was refused only with 0.9 s left. By then the next row lacked that time too. A trace on processes had 200 rows waiting and none in flight for 4 s. | A batch can also start with a bank's first row that has the time |
 | Rows that had waited then started too late: 216 were late in the model at 450 ms | They also need the two fsyncs of the commit that certifies their results: 22 |
 
+At first a bank's last row could start too if none had that time. Without that, an overload on such disks had 2,079 late checks in the model instead of 2,598, of about 80,000. Before all these fixes it had 3,066 of 27,000.
+
 The model had hidden the fourth cause, since its 60 banks have gaps between their rows.
 
-**Tests.** `rows_without_enough_time_block_no_later_row_of_their_bank`, `cold_shard_with_a_long_round_trip_or_slow_disks_refuses_nothing`, and `cold_shard_refuses_nothing_at_the_peak_beside_slow_disks` without its mark.
+**Tests.** `rows_without_enough_time_block_no_later_row_of_their_bank`, `cold_shard_with_a_long_round_trip_or_slow_disks_refuses_nothing`, and `cold_shard_refuses_nothing_at_the_peak_beside_slow_disks` without its mark. The script had all 1,500 checks of its last 15 s approved, in three of three runs.
 
-**What remains.** The first window follows the groups' reported production. In a development build that was 107 checks/s each, and 18% of 100 checks/s were refused in the first 4 s.
+**What remains.** The first window follows the groups' reported production. In a development build that was 107 checks/s each, and 39% of 100 checks/s were refused in the first 4 s, and none after 10 s. With a third more rows, 18% were.
 A larger first window made up to 9% of an overloaded cold shard's checks late in the model. `cold_shard_with_very_slow_disks_refuses_nothing` is expected to fail.

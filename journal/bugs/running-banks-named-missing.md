@@ -19,3 +19,13 @@ The last two were found by reading. Which of them caused the 281 is not known.
 For KD16, the sequencer now sees a saturated agent's delay (`saturated_agent_is_late_only_once_it_is_down_and_its_status_has_its_delay`), and acts on it (`saturated_agent_that_is_paused_fails_no_check`).
 
 **Cost.** In the first 2.5 s of a pause, checks wait for up to 2.33 s instead of 2 s, and longer if they have been queued. A dead agent costs what it did.
+
+**Later runs** of the script, on four cores of a machine with a load average of 50 to 150, before and after the [measured latency](higher-latency-collapses-window.md#a-gradual-rise). Each has about 3,000 checks.
+
+| Case | Before | After |
+|---|---|---|
+| `kd1`, expired | 0, 0, 0, 0, 0, 0, 4, 5, 38 | 0, 0, 0, 0, 0, 0, 0, 1, 7, 26, 27, 44, 94, 293, over four builds. The last build had 0, 0 and 7. |
+| `kd2`, refused | 35%, and 286 expired | 35 and 37%, and 0 and 170 expired |
+| `kw14`, incomplete | Not run | 0, and 40 expired |
+
+So `kd1` failed in one of nine runs before, and in five of fourteen after. The runs with the lowest load passed with every build, and the model gives equal results for both. Whether that is a regression or the machine's load is not settled.

@@ -66,12 +66,12 @@ impl<K: Copy + Ord> Flow<K> {
     }
 
     /// Iterates over the indexes of the rows that can be next: the first `count`, and as many of the first with the time
-    /// that `ranking` requires, or the last row. So rows without that time block no later one until they are refused.
+    /// that `ranking` requires. So rows without that time block no later one until they are refused.
     fn list_next_indexes(&self, count: usize, ranking: Ranking) -> impl Iterator<Item = usize> {
         let min_cutoff = ranking.now.add_ms(ranking.required_ms as u64);
         let length = self.rows.len();
         let index = (self.rows).partition_point(|row| row.demand.cutoff <= min_cutoff);
-        let later_indexes = index.min(length.saturating_sub(1)).max(count)..length;
+        let later_indexes = index.max(count)..length;
         (0..length.min(count)).chain(later_indexes.take(count * usize::from(index > 0)))
     }
 
