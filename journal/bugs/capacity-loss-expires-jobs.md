@@ -1,6 +1,7 @@
 # HANG28: a sudden loss of capacity expires admitted jobs
 
 Since [the new window](../admission-latency-and-queue.md), seed 1 of the model meets the 1%. Other seeds miss it, with up to 4.9% late: `admitted_jobs_survive_a_loss_of_capacity_with_any_seed` is expected to fail.
+The [measured latency](higher-latency-collapses-window.md#a-gradual-rise) made that seed worse, and two others better: the seeds 303, 308 and 312 had 3.1, 2.9 and 2.5% late before it, and 4.9, 2.2 and 2.2% after.
 
 **Found by** a model's measurements.
 
