@@ -221,6 +221,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Tests that were weakened, and are restored](restored-tests.md)
 - [Review of the tests that the speed work changed](review-of-changed-tests.md)
 - [Second review of changed tests](second-review-of-changed-tests.md)
+- [Third review of changed tests](third-review-of-changed-tests.md)
 
 ## Successors of removed tests
 
