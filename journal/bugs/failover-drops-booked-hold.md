@@ -22,4 +22,7 @@ Found by an independent model tester.
 
 **Open.** A crash or a second failover replaces the server's time with a later one, and a server whose clock is ahead reports a later one too. A claim is removed a week after its booking or at its expiry. A restore from a dump, or a crash without `synchronous_commit`, starts no timeline. The bank's book is then wrong in the same way as for any other lost loan.
 
-The tester also returned to an earlier CSV export under a later `as_of`, which drops the hold likewise. That `as_of` is untrue, and the manual now says so.
+**A third tester found three more cases.** Two lost loans whose holds had one `id` counted as the larger; booked claims are now grouped by their `loan_id` (`two_booked_loans_whose_holds_had_one_id_both_count_beside_an_earlier_book`).
+A lost increase of an existing loan leaves a row that looks like its booking. Counting the hold beside every such row would count each recent loan twice after a failover, so that stays. So does the double count of a loan that is booked again under another `loan_id`.
+
+The first tester also returned to an earlier CSV export under a later `as_of`, which drops the hold likewise. That `as_of` is untrue, and the manual now says so.

@@ -8,4 +8,7 @@ Found by an independent model tester.
 
 **Fix.** An agent with a book never makes that report, so the shards keep asking the bank. Dating each repeated activation was rejected: a dishonest authority would omit it.
 
-**Tests.** `end_of_holds_is_not_reported_by_an_agent_with_a_book`, which the mutation `hold-report-ignores-book` fails, and the tester's script.
+A second tester showed that a sibling without a book still made the report. An agent now asks its siblings first. One that is down cannot object, and the bank's signed statement then stands.
+`authority activate --status` refuses such a bank for the fault that the activation would end, so it needs `--force`.
+
+**Tests.** `end_of_holds_is_not_reported_by_an_agent_with_a_book_or_its_sibling`, which the mutation `hold-report-ignores-book` fails, and the tester's script.

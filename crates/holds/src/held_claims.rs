@@ -40,12 +40,12 @@ pub(crate) struct RowClaim {
 }
 
 impl RowClaim {
-    /// A booked hold is another one than a later hold with its ID.
-    fn get_hold_key(&self) -> (usize, &str, bool) {
+    /// A booked hold is another one than a later hold with its ID, or one that has become another loan.
+    fn get_hold_key(&self) -> (usize, &str, Option<&str>) {
         (
             self.row_index,
             &self.claim.hold_id,
-            self.claim.get_booking().is_some(),
+            (self.claim.get_booking()).map(|booking| &*booking.funding.loan_id),
         )
     }
 }

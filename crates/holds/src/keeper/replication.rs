@@ -42,6 +42,8 @@ pub(super) enum SiblingMessage {
     Get(Vec<ClaimId>),
     /// Asks whether the fenced agent with this index would confirm the receiver's claims in time.
     Probe(u8),
+    /// Asks for [`Host::has_book`].
+    HasBook,
 }
 
 /// What the sender of a [`SiblingMessage`] may lack.
@@ -197,6 +199,7 @@ impl HoldKeeper {
                 let claims = ids.into_iter().filter_map(|id| state.store.get_claim(id));
                 Some(wire::encode(&(Vec::from_iter(claims), ages)))
             }
+            SiblingMessage::HasBook => Some(wire::encode(&host.has_book())),
             SiblingMessage::Probe(index) => {
                 let reply = timeout(
                     FENCE_TIMEOUT,

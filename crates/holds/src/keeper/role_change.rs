@@ -1,11 +1,13 @@
 //! Lets the shards stop asking a lender that has become inquiry-only.
 //!
 //! Invariant: the bank reports that it has no holds only once every shard refuses its claims, and no earlier one counts.
-//! An agent with a book never reports that, since the bank's statement can be outdated.
+//! It never reports that while one of its running agents has a book, since the bank's statement can be outdated.
 
+use bulwark_types::wire;
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{HoldKeeper, State};
+use super::{HoldKeeper, State, replication::SiblingMessage};
 use crate::{
     host::Host,
     timing::{CATCH_UP_TIMEOUT, SYNC_INTERVAL},
@@ -23,6 +25,15 @@ impl State {
 }
 
 impl HoldKeeper {
+    /// Returns whether this agent or a sibling that answers has a book.
+    async fn has_any_book(&self, host: &impl Host) -> bool {
+        let mut calls = Vec::new();
+        for index in (0..host.get_agent_count()).filter(|&index| index != self.agent_index) {
+            calls.push(host.call_sibling(index, wire::encode(&SiblingMessage::HasBook)));
+        }
+        host.has_book() || join_all(calls).await.contains(&Some(wire::encode(&true)))
+    }
+
     async fn report_end_of_holds(&self, host: &impl Host, revision: u64) {
         // The reads show a fence that has let a funding skip this agent before the claim's expiry.
         if !self.state.lock().has_no_holds(host) {
@@ -50,7 +61,7 @@ impl HoldKeeper {
                 .no_holds_revision;
             if let Some(revision) = host.get_inquiry_only_revision()
                 && revision > reported_revision
-                && !host.has_book()
+                && !self.has_any_book(host).await
             {
                 self.report_end_of_holds(host, revision).await;
             }

@@ -332,6 +332,51 @@ fn hold_of_a_repaid_loan_does_not_count_beside_a_server_without_a_replay_time() 
 }
 
 #[test]
+#[should_panic(expected = "HOLD6: neither the hold nor its increase counts")]
+fn hold_counts_after_a_failover_has_lost_the_increase_of_its_loan() {
+    run_world(0, 1, 1, async |world| {
+        let set_timeline = |timeline| {
+            (world.book_origin).set(bulwark_types::book::BookOrigin {
+                timeline,
+                ..Default::default()
+            })
+        };
+        set_timeline(1);
+        // The row with the former balance is in both timelines.
+        world.book_loan("h-1");
+        let process = world.get_process(0);
+        process.run_check(build_request("h-1", 700), Approved).await;
+        process.fund_hold(None, None).await.unwrap();
+        sleep_ms(5000).await;
+        set_timeline(2);
+        let cents = process.count_cents(0).await;
+        assert_ne!(
+            cents,
+            Some(0),
+            "HOLD6: neither the hold nor its increase counts"
+        );
+        assert_eq!(cents, Some(700));
+    })
+}
+
+#[test]
+fn two_booked_loans_whose_holds_had_one_id_both_count_beside_an_earlier_book() {
+    run_world(0, 1, 1, async |world| {
+        let (process, exported_at) = (world.get_process(0), world.get_time());
+        for (loan_id, cents) in [("L-1", 700), ("L-2", 500)] {
+            process
+                .run_check(build_request("h-1", cents), Approved)
+                .await;
+            process.fund_hold(Some(loan_id), None).await.unwrap();
+            world.book_loan(loan_id);
+            sleep_ms(5000).await;
+        }
+        world.book_as_of.set(Some(exported_at));
+        assert_eq!(process.count_cents(0).await, Some(1200));
+    })
+}
+
+#[test]
 fn closure_is_stored_until_a_week_after_every_agent_and_shard_has_it() {
     for is_agent_down in [true, false] {
         run_world(0, 2, 2, async |world| {

@@ -60,13 +60,15 @@ fn agent_that_has_not_heard_of_its_fence_reports_no_end_of_holds() {
 }
 
 #[test]
-fn end_of_holds_is_not_reported_by_an_agent_with_a_book() {
-    run_world(0, 1, 2, async |world| {
-        world.inquiry_only_revision.set(Some(REVISION));
-        for (has_book, expected) in [(true, 0), (false, REVISION)] {
-            world.has_book.set(has_book);
-            sleep_ms(5000).await;
-            assert_eq!(list_reported_revisions(world), [expected; 2]);
-        }
-    })
+fn end_of_holds_is_not_reported_by_an_agent_with_a_book_or_its_sibling() {
+    for agent_count in [1, 2] {
+        run_world(0, agent_count, 2, async |world| {
+            world.inquiry_only_revision.set(Some(REVISION));
+            for (book_agent, expected) in [(Some(0), 0), (None, REVISION)] {
+                world.book_agent.set(book_agent);
+                sleep_ms(5000).await;
+                assert_eq!(list_reported_revisions(world), [expected; 2]);
+            }
+        })
+    }
 }

@@ -76,7 +76,8 @@ pub struct World {
     pub secret: RefCell<Arc<RootSecret>>,
     pub has_lost_secret: Cell<bool>,
     pub inquiry_only_revision: Cell<Option<u64>>,
-    pub has_book: Cell<bool>,
+    /// The index of the agent that has a book.
+    pub book_agent: Cell<Option<u8>>,
     /// How long a request waits between its arrival and its claim.
     pub lookup_ms: Cell<Option<u64>>,
     clock_steps: RefCell<Vec<(Timestamp, Timestamp)>>,
@@ -124,7 +125,7 @@ pub fn run_world<T>(
             rng: rng.into(),
             has_lost_secret: false.into(),
             inquiry_only_revision: None.into(),
-            has_book: false.into(),
+            book_agent: None.into(),
             lookup_ms: None.into(),
             clock_steps: RefCell::default(),
             clock_lead_ms: 0.into(),
@@ -553,7 +554,7 @@ impl Host for Process {
     }
 
     fn has_book(&self) -> bool {
-        self.world.has_book.get()
+        self.world.book_agent.get() == Some(self.index)
     }
 
     fn create_rng(&self) -> impl CryptoRng {
