@@ -51,3 +51,5 @@ The proof does not treat a sequence in which each of those three loses its file,
 ## The ages of holds
 
 Each age is a lower bound as long as no process's monotonic clock goes back. An agent that is resumed from an earlier snapshot of its memory would create claims that its siblings take for old. The guarantees already forbid rolling back a running virtual machine.
+
+After this review, the funding during a stop was [narrowed](bugs/gap-revives-expired-holds.md), and the figure for a starved machine corrected. The reviewer has read neither.

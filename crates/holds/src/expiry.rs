@@ -70,8 +70,13 @@ impl ExpiryClocks {
             .or_else(|| self.shards.keys().filter_map(read_wall_clock).min())
             .unwrap_or_default();
         let shard_time = match get_clock(&claim.shard).or(self.retired_shards.get(&claim.shard)) {
-            Some(clock) => (wall_time.max(clock.get_time_since(claim.get_start_time())))
-                .add_ms(clock.lost_ms.saturating_sub(claim.lost_ms)),
+            Some(clock) => {
+                let silence_ms = wall_time.get_ms_since(clock.time.subtract_ms(clock.lead_ms));
+                let time = clock
+                    .get_time_since(claim.get_start_time())
+                    .add_ms(silence_ms);
+                (wall_time.max(time)).add_ms(clock.lost_ms.saturating_sub(claim.lost_ms))
+            }
             None => wall_time,
         };
         shard_time.max(self.get_time(claim))

@@ -422,3 +422,18 @@ fn expired_hold_stays_expired_at_an_agent_that_was_down_since_before_it() {
         assert_no_revival(world.get_process(1)).await;
     })
 }
+
+#[test]
+fn expired_hold_is_not_funded_while_its_leading_shard_is_stopped() {
+    run_world(0, 1, 2, async |world| {
+        world.clock_lead_ms.set(HOUR_MS);
+        place_hold(world).await;
+        stop_shard(world);
+        world.crash_agent(0);
+        sleep_ms(TTL_MS + 2000).await;
+        world.unknown_clock.set(Some((0, ShardId(0))));
+        world.restart_agent(0);
+        let result = world.get_process(0).fund_hold(None, None).await;
+        assert_eq!(result, Err(HoldError::Overdue));
+    })
+}
