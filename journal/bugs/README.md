@@ -238,6 +238,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A default argument read the clock](postgresql-default-argument-reads-clock.md)
 - [A joint loan that the view divided passed its control row](postgresql-divided-joint-loan.md)
 - [A new agent never used the promoted standby](postgresql-first-start-without-primary.md)
+- [A quick switchover was recorded as two primaries](postgresql-switchover-within-health-check.md)
 - [A followed book returned to an earlier export](postgresql-followed-book-earlier-export.md)
 - [Each fractional posting discarded the book](postgresql-fraction-forces-reload.md)
 - [A function's own midnight caused no reload](postgresql-function-time-zone.md)

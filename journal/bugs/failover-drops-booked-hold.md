@@ -26,3 +26,18 @@ Found by an independent model tester.
 A lost increase of an existing loan leaves a row that looks like its booking. Counting the hold beside every such row would count each recent loan twice after a failover, so that stays. So does the double count of a loan that is booked again under another `loan_id`.
 
 The first tester also returned to an earlier CSV export under a later `as_of`, which drops the hold likewise. That `as_of` is untrue, and the manual now says so.
+
+## A standby reports the former timeline (open)
+
+Found by an independent model tester, on PostgreSQL 15 and 18.
+
+**Symptom.** With `mode = "snapshots"`, a failover lost a booking, and a listed standby then followed a new primary that the agent did not reach. Rivals were approved until that standby's next restartpoint.
+
+**Cause.** A standby's timeline comes from its control file, which can lag until a restartpoint. Its book then has the new primary's commits under the former timeline, so it counts as having the booking.
+
+| Option that was not built | Why |
+|---|---|
+| Read `pg_stat_wal_receiver.received_tli` | It is NULL without `pg_read_all_stats` or a running receiver. It also precedes the replay, so a standby with the former primary's rows could pass as current. |
+| Count every booked hold beside a standby | It would decline each borrower who repays within a hold's time to live, without any failover |
+
+**Test.** The expected failure `standby_that_follows_a_promoted_server_names_the_bookings_that_it_can_lack`.

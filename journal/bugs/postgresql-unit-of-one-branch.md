@@ -58,7 +58,7 @@ That tester also approved a debtor under `coalesce(serviced.balance, loans.last_
 
 **Fix.** The agent measures it. A *probe* is a branch whose operand has other numbers, and an amount that changes with them counts for that operand. One probe halves them, for `least`, and one adds 1%, for `greatest`. Both keep a zero, so a fee of 0 dilutes no branch.
 A probe exists only if a table can supply the amount without the `UNION`, and runs only if the relation has rows without it.
-It alters no input of `loan_id` or of a join. The first version did under `count(fees.loan_id)`, and an independent model tester showed that the snapshot then scanned the operand for each loan: `plans::unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount`.
+It alters no column that is only counted or only an aggregate's sort key. The first version did under `count(fees.loan_id)`, and an independent model tester showed that the snapshot then scanned the operand for each loan: `plans::unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount`.
 
 | Option | Why not (none was built) |
 |---|---|
@@ -76,3 +76,17 @@ It alters no input of `loan_id` or of a join. The first version did under `count
 - The fallback is an earlier operand of the same `UNION`, under `DISTINCT ON`, and wins the tie. The expected failure is `wrong_unit_that_an_earlier_operand_repeats_is_refused`.
   Probes of all operands were not built. They would triple the reads of every plain `UNION`, and move each joint loan to its branch of co-borrowers, whose rows change too. Writing the fallback last avoids the bug.
 - Under `CASE WHEN abs(s.balance - l.balance) < 100 THEN s.balance ELSE l.balance END`, both probes select the fallback. A smaller alteration would be lost in a view that rounds.
+
+## A compared amount had no probe
+
+Found by an independent model tester, as a regression of the repair for `count(fees.loan_id)`.
+
+**Symptom.** A branch in dollars was accepted beside an equal fallback, and a debtor was approved, if a condition compared its amount by `=` or `IN`.
+
+**Cause.** That repair altered no column of such a condition, and omitted a probe that had no other column.
+
+**Fix.** That rule is deleted, so every numeric input of an amount is altered again. The argument of `count` and an aggregate's sort key are no inputs, since their unit does not affect the result.
+
+**Tests.** Five more shapes in `branch_beside_an_equal_fallback_has_its_own_means`, and both testers' scripts. No independent tester has tried this fix.
+
+**Open.** A probe still alters a join key from which an amount is computed, and can then scan its operand for each loan. That is an outage, and the attempt above to avoid it gave a wrong answer. The expected failure is `unit_check_keeps_the_index_on_a_key_from_which_an_amount_is_computed`.

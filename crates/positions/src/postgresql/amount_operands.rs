@@ -15,7 +15,6 @@ use super::{
     },
     node_tree::Node,
     numeric_ids::remove_scopes,
-    terms::get_equality_type,
     union_operands::Operand,
 };
 
@@ -82,15 +81,13 @@ pub fn list_column_paths(
     number: i16,
     input_columns: &mut InputColumns,
 ) -> Result<Vec<Path>> {
-    Tracer::new(definitions, input_columns).trace_relation(relation_oid, number)
-}
-
-/// Adds to `input_columns` the inputs of each join by `=` or `IN`, in any of `definitions`.
-pub fn add_join_columns(definitions: &Definitions, input_columns: &mut InputColumns) {
-    let mut tracer = Tracer::new(definitions, input_columns);
-    for tree in definitions.trees.values() {
-        tracer.trace_joins(tree, &[], false);
+    Tracer {
+        definitions,
+        input_columns,
+        target_paths: HashMap::new(),
+        recursive_queries: HashSet::new(),
     }
+    .trace_relation(relation_oid, number)
 }
 
 pub fn check_branch_count(count: usize) -> Result<()> {
@@ -143,56 +140,6 @@ struct Tracer<'a> {
 
 /// In each method, `scopes` has the enclosing queries, innermost last.
 impl<'a> Tracer<'a> {
-    fn new(definitions: &'a Definitions, input_columns: &'a mut InputColumns) -> Self {
-        Self {
-            definitions,
-            input_columns,
-            target_paths: HashMap::new(),
-            recursive_queries: HashSet::new(),
-        }
-    }
-
-    /// Only collects input columns, so too many paths are no error.
-    fn trace_joins(&mut self, node: &'a Node, scopes: &[&'a Node], is_condition: bool) {
-        let is_query = node.kind == "QUERY";
-        let scopes = [
-            scopes,
-            if is_query {
-                std::slice::from_ref(&node)
-            } else {
-                &[]
-            },
-        ]
-        .concat();
-        let function_name = (node.parse_field("opfuncid").ok())
-            .and_then(|oid| self.definitions.get_builtin_name(oid));
-        if is_condition && function_name.and_then(get_equality_type).is_some() {
-            let sides = node.get_list("args").unwrap_or_default();
-            let is_variable = |side: &Node| {
-                side.list_structures()
-                    .any(|node| matches!(&*node.kind, "VAR" | "PARAM"))
-            };
-            if sides.iter().all(is_variable) {
-                sides
-                    .iter()
-                    .for_each(|side| drop(self.trace_value(side, &scopes)));
-            }
-        } else if node
-            .get_field("testexpr")
-            .is_ok_and(|test| !test.is_unset())
-            && let Ok(query) = node.get_field("subselect")
-        {
-            drop(self.trace_query(query, WHOLE_ROW, &scopes));
-        }
-        let fields = node
-            .fields
-            .iter()
-            .map(|(name, child)| (name == "quals", child));
-        for (is_quals, child) in fields.chain(node.items.iter().map(|child| (false, child))) {
-            self.trace_joins(child, &scopes, is_quals || (is_condition && !is_query));
-        }
-    }
-
     fn trace_relation(&mut self, oid: u32, number: i16) -> Result<Vec<Path>> {
         let tree = self.definitions.trees.get(&(false, oid));
         match tree.and_then(|tree| tree.items.first()) {
@@ -348,6 +295,15 @@ impl<'a> Tracer<'a> {
         combine_paths(nodes.into_iter().map(|node| self.trace_value(node, scopes)))
     }
 
+    /// Returns the paths of `node`, whose unit does not affect the value, and adds nothing to `input_columns`.
+    fn trace_without_inputs(&mut self, node: &'a Node, scopes: &[&'a Node]) -> Result<Vec<Path>> {
+        // A column in `target_paths` would not be added by a later use either.
+        let saved = (self.input_columns.clone(), self.target_paths.clone());
+        let paths = self.trace_value(node, scopes);
+        (*self.input_columns, self.target_paths) = saved;
+        paths
+    }
+
     /// A condition selects among values, and is no input of the result.
     fn trace_value(&mut self, node: &'a Node, scopes: &[&'a Node]) -> Result<Vec<Path>> {
         match node.kind.as_str() {
@@ -360,7 +316,20 @@ impl<'a> Tracer<'a> {
             }
             "SUBLINK" => return Ok(build_undivided_paths()),
             "CASEWHEN" => return self.trace_value(node.get_field("result")?, scopes),
-            "AGGREF" | "WINDOWFUNC" => return self.trace_value(node.get_field("args")?, scopes),
+            "AGGREF" | "WINDOWFUNC" => {
+                let arguments = node.get_field("args")?;
+                let is_count = list_oids(node, &FUNCTION_FIELDS)
+                    .any(|oid| self.definitions.get_builtin_name(oid) == Some("count"));
+                return if is_count {
+                    self.trace_without_inputs(arguments, scopes)
+                } else {
+                    self.trace_value(arguments, scopes)
+                };
+            }
+            // A sort key that is no argument of its aggregate.
+            "TARGETENTRY" if node.parse_field("resjunk")? => {
+                return self.trace_without_inputs(node.get_field("expr")?, scopes);
+            }
             _ => {}
         }
         for oid in list_oids(node, &FUNCTION_FIELDS) {

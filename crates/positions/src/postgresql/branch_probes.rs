@@ -1,8 +1,7 @@
 //! Finds out whether an operand of a `UNION` supplies an amount that the relation also has without that `UNION`, as under
 //! `coalesce(serviced.balance, loans.last_balance)`. No branch's rows show that.
 //!
-//! Invariant: such an amount counts for an operand if it changes with that operand's numbers. A probe alters no column
-//! by which rows are found, so it has the rows and the indexes of the relation.
+//! Invariant: such an amount counts for an operand if it changes with that operand's numbers.
 
 use std::collections::BTreeSet;
 
@@ -36,15 +35,10 @@ pub struct Probe {
 pub fn list_probes(
     paths: &[(Path, [bool; VALUE_COUNT])],
     input_columns: &InputColumns,
-    key_columns: &InputColumns,
 ) -> Vec<Probe> {
     let kept = Vec::from_iter(paths.iter().map(|(path, _)| path.list_kept_operands()));
     let mut probes = Vec::new();
     for &(operand, ref columns) in input_columns {
-        let keys = key_columns.iter().find(|(other, _)| *other == operand);
-        let is_key = |index: usize| keys.is_some_and(|(_, keys)| keys[index]);
-        let columns =
-            Vec::from_iter((0..columns.len()).map(|index| columns[index] && !is_key(index)));
         let indexes =
             Vec::from_iter((0..paths.len()).filter(|&index| kept[index].contains(&operand)));
         let find_successors = |(index, (path, _)): (usize, &(Path, _))| {
@@ -61,7 +55,7 @@ pub fn list_probes(
             })
         };
         let successors = Successors::from_iter(paths.iter().enumerate().map(find_successors));
-        if !columns.contains(&true) || successors.as_flattened().iter().all(Option::is_none) {
+        if successors.as_flattened().iter().all(Option::is_none) {
             continue;
         }
         let kept_operands = (indexes.iter()).fold(kept[indexes[0]].clone(), |common, &index| {

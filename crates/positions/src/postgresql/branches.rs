@@ -5,9 +5,7 @@ use anyhow::{Context, Result, ensure};
 use bulwark_sealing::VALUE_COUNT;
 
 use super::{
-    amount_operands::{
-        InputColumns, Path, add_join_columns, check_branch_count, list_column_paths,
-    },
+    amount_operands::{InputColumns, Path, check_branch_count, list_column_paths},
     branch_probes::{Probe, Successors, list_probes},
     catalog::{Dependency, ObjectKind, Relation},
     columns::{HOLDER_OFFSET, LoanColumns},
@@ -70,11 +68,14 @@ impl Branch {
         let views = UnionViews::new(definitions, views);
         let rows = (connection.query_rows(EQUALITY_QUERY, &[&columns.loan_id_type])).await?;
         let equality_operator: String = rows[0].try_get(0)?;
-        let mut key_columns = InputColumns::new();
-        add_join_columns(definitions, &mut key_columns);
         // They only name the branches.
-        let id_paths = list_paths(definitions, relation.oid, &["loan_id"], &mut key_columns)
-            .unwrap_or_default();
+        let id_paths = list_paths(
+            definitions,
+            relation.oid,
+            &["loan_id"],
+            &mut InputColumns::new(),
+        )
+        .unwrap_or_default();
         let table_names = Vec::from_iter(paths.iter().map(|(path, _)| {
             let id_path = id_paths.iter().find(|other| other.is_compatible(path));
             let oid = id_path.and_then(|path| path.table_oid).or(path.table_oid);
@@ -127,7 +128,7 @@ impl Branch {
                 equality_operator: equality_operator.clone(),
             })
         };
-        let probes = list_probes(&paths, &input_columns, &key_columns);
+        let probes = list_probes(&paths, &input_columns);
         let branches = (0..paths.len()).map(|index| build_branch(index, None));
         let probes = (probes.iter()).map(|probe| build_branch(probe.branch_index, Some(probe)));
         Ok(branches.chain(probes).collect())

@@ -74,7 +74,19 @@ impl HealthChecker {
         let hosts = &self.context.hosts;
         let checks = (self.probes.iter_mut().enumerate())
             .map(|(index, probe)| probe.check_host(&self.context, index));
-        let results = join_all(checks).await;
+        let mut results = join_all(checks).await;
+        // The answers are not simultaneous, so a primary can have stopped between its own and a promotion.
+        let states = Vec::from_iter(results.iter().flatten().copied());
+        for (index, result) in results.iter_mut().enumerate() {
+            if let Ok(server) = *result
+                && !server.is_standby
+                && states
+                    .iter()
+                    .any(|other| has_earlier_timeline(server, *other))
+            {
+                *result = self.probes[index].check_host(&self.context, index).await;
+            }
+        }
         let servers = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
         let timelines =
             (self.update_timelines(servers.clone()).await).context(timelines::FILE_NAME)?;
@@ -225,7 +237,10 @@ impl Probe {
 
 /// Such a standby follows either a former primary, or `primary` since after its last restartpoint.
 fn is_earlier_standby(server: ServerState, primary: ServerState) -> bool {
-    server.is_standby
-        && server.database.system_identifier == primary.database.system_identifier
-        && server.database.timeline < primary.database.timeline
+    server.is_standby && has_earlier_timeline(server, primary)
+}
+
+fn has_earlier_timeline(server: ServerState, other: ServerState) -> bool {
+    server.database.system_identifier == other.database.system_identifier
+        && server.database.timeline < other.database.timeline
 }

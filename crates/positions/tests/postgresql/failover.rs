@@ -55,6 +55,50 @@ fn promoted_standby_names_the_bookings_that_it_can_lack() {
 }
 
 #[test]
+#[should_panic(expected = "HOLD6: the standby reports the former timeline")]
+fn standby_that_follows_a_promoted_server_names_the_bookings_that_it_can_lack() {
+    let former = Server::start();
+    let promoted = former.start_standby();
+    let follower = promoted.start_standby();
+    // A flush of a buffer would update the timeline in the control file.
+    follower.configure("bgwriter_lru_maxpages = 0");
+    follower.run_pg_ctl("reload");
+    former.run_sql("UPDATE loans SET id = id");
+    let source = follower.open_source(SNAPSHOTS);
+    source.assert_balance(DEBTOR, DEBT);
+    let timeline = source.look_up(DEBTOR).unwrap().origin.timeline;
+    former.run_pg_ctl("stop --mode=immediate");
+    promoted.run_pg_ctl("promote");
+    promoted.run_sql(NEW_LOAN);
+    source.wait_for_balance(APPLICANT, NEW_DEBT);
+    let origin = source.look_up(APPLICANT).unwrap().origin;
+    assert!(
+        origin.can_lack_booking(timeline, std::time::SystemTime::now().into()),
+        "HOLD6: the standby reports the former timeline"
+    );
+}
+
+#[test]
+fn switchover_within_one_health_check_is_not_ambiguous() {
+    const LAST_CHECK: &str = "SELECT max(query_start) FROM pg_stat_activity WHERE usename = 'bulwark' AND query LIKE '%pg_control_system%'";
+    let (former, promoted, _, source) = start_pair();
+    // The standby answers the next health check a second after the primary.
+    promoted.configure("pre_auth_delay = 1");
+    promoted.run_pg_ctl("reload");
+    promoted.run_sql(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'bulwark'",
+    );
+    let checked_at = former.run_sql(LAST_CHECK);
+    former.wait_until_true(&format!("SELECT ({LAST_CHECK}) > '{checked_at}'"));
+    former.run_pg_ctl("stop");
+    promoted.run_pg_ctl("promote");
+    promoted.configure("pre_auth_delay = 0");
+    promoted.run_pg_ctl("reload");
+    promoted.run_sql(NEW_LOAN);
+    source.wait_for_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
 fn standby_that_is_promoted_beside_its_primary_is_not_used() {
     let (primary, promoted, _, source) = start_pair();
     promoted.run_pg_ctl("promote");

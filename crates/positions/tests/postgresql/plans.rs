@@ -126,25 +126,41 @@ fn snapshot_of_two_underestimated_tables_joins_them_by_an_index() {
     assert_eq!(server.run_sql(query), "t");
 }
 
-#[test]
-fn unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount() {
+/// Returns how many rows of `entries` a snapshot reads if `balance` is a subquery over `u`, a `UNION` of that table.
+fn count_entries_read_by_unit_check(balance: &str) -> u64 {
     const UNITED: &str = "(SELECT * FROM entries WHERE amount > 1 UNION ALL SELECT * FROM entries WHERE amount <= 1) u";
     const MEANS: &str = "expected_mean_cents = { balance = 2, variable_rate_balance = 1, monthly_payment = 1 }\n\
         expected_mean_cents_by_table.'public.loans#1' = {}";
+    let balance = balance.replace("FROM u", &format!("FROM {UNITED}"));
+    let server = start_server(&format!(
+        "(SELECT id, borrower, {balance} AS balance, payment FROM loans) l"
+    ));
+    let source = server.open_source(MEANS);
+    source.assert_balance(DEBTOR, DEBT);
+    count_read_entries(&server, source)
+}
+
+#[test]
+fn unit_check_keeps_the_index_on_a_key_that_is_also_an_input_of_an_amount() {
     for balance in [
-        format!("balance * (SELECT count(loan) FROM {UNITED} WHERE loan = id)"),
-        format!(
-            "coalesce((SELECT (array_agg(amount ORDER BY loan))[1] FROM {UNITED} WHERE loan = id), balance)"
-        ),
+        "balance * (SELECT count(loan) FROM u WHERE loan = id)",
+        "coalesce((SELECT (array_agg(amount ORDER BY loan))[1] FROM u WHERE loan = id), balance)",
     ] {
-        let server = start_server(&format!(
-            "(SELECT id, borrower, {balance} AS balance, payment FROM loans) l"
-        ));
-        let source = server.open_source(MEANS);
-        source.assert_balance(DEBTOR, DEBT);
-        let row_count = count_read_entries(&server, source);
+        let row_count = count_entries_read_by_unit_check(balance);
         assert!(row_count < 50 * LOAN_COUNT, "{balance}: {row_count}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a probe has scanned its operand for each loan")]
+fn unit_check_keeps_the_index_on_a_key_from_which_an_amount_is_computed() {
+    let row_count = count_entries_read_by_unit_check(
+        "coalesce((SELECT sum(amount * sign(loan)::int) FROM u WHERE loan = id), balance)",
+    );
+    assert!(
+        row_count < 50 * LOAN_COUNT,
+        "a probe has scanned its operand for each loan: row_count is {row_count}"
+    );
 }
 
 #[test]

@@ -540,6 +540,31 @@ fn branch_beside_an_equal_fallback_has_its_own_means() {
             join,
             "loans#1",
         ),
+        (
+            "coalesce(u.balance, loans.balance)",
+            "loans LEFT JOIN (SELECT * FROM united WHERE balance = abs(balance)) u USING (id)",
+            "loans#1",
+        ),
+        (
+            "coalesce((SELECT sum(balance) FROM united WHERE id = loans.id AND (id, balance) IN (SELECT id, max(balance) FROM united GROUP BY id)), balance)",
+            "loans",
+            "loans#1",
+        ),
+        (
+            "coalesce((SELECT count(balance) * sum(balance) FROM united WHERE id = loans.id), balance)",
+            "loans",
+            "loans#1",
+        ),
+        (
+            "coalesce((SELECT (array_agg(balance ORDER BY balance))[1] FROM united WHERE id = loans.id), balance)",
+            "loans",
+            "loans#1",
+        ),
+        (
+            "coalesce((SELECT percentile_disc(1) WITHIN GROUP (ORDER BY balance) FROM united WHERE id = loans.id), balance)",
+            "loans",
+            "loans#1",
+        ),
         ("least(u.balance, loans.balance)", join, "loans#1"),
         ("greatest(u.balance, loans.balance)", join, "loans#1"),
         (
