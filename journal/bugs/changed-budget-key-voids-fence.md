@@ -42,5 +42,21 @@ Each hash is stored beside its complement, so the union of two filters is still 
 
 ## A fence of 28eb9ef9 was void after a new template
 
-Another model tester got a fourth verdict of three that way, since such a fence has only the former key. It now counts as having every format, and a fence from other schemes is also tested for the keys that the borrower had under fewer templates.
-The test is `fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template`, which was not run without the fix. The tester's script passes. By reading, such a fence is still void if the template that gave its key is removed before the siblings have met.
+Another model tester got a fourth verdict of three that way, since such a fence has only the former key. The first fix let it count as having every format, and tested a fence from other schemes for the keys that the borrower had under fewer templates.
+The test is `fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template`, which was not run without the fix. The tester's script passes.
+
+## That fix missed a replaced template, and refused similar IDs
+
+**Symptom.** An independent model tester replaced `b-#{1,9}` by `c-#{1,9}` after the upgrade, and `c-12` got a fourth verdict of three. And once a fence of 28eb9ef9 was extended by `b-34`, the first check of `b-304` was refused, under unchanged schemes.
+
+**Cause.** The former keys came only from the present templates. The union with a filter of 28eb9ef9 had every format, so the reduced keys of all later fences counted.
+
+**Fix.** Such a filter has no formats again. Every fence is tested for the inherited keys, and for the keys under the schemes in `data/first-id-format`, except those that a borrower has now. No format changes.
+
+**Tests.** `fence_of_release_28eb9ef9_covers_the_borrower_after_a_replaced_template`, `later_fence_beside_one_of_release_28eb9ef9_covers_no_similar_id` and `key_under_a_replaced_template_is_listed_unless_a_borrower_has_it`.
+The first two fail without the fix. The tester's script passes in all its modes. `filter_of_release_28eb9ef9_keeps_its_keys_in_a_union` has its assertion from before the first fix again. No further tester has tried this fix.
+
+**Cost.** Each former key adds up to 0.4% of false matches, now also under unchanged schemes.
+
+**Still open.** An agent knows no template that was replaced before its first start with this release, so it cannot derive that key: `fence_of_release_28eb9ef9_covers_the_borrower_after_an_unrecorded_template` is expected to fail.
+That was shown at the journal's interface, not on processes, and no fix was built. By reading, the fence is also void if the borrower's former key text is another borrower's under the new schemes.

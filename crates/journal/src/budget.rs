@@ -48,6 +48,8 @@ pub struct BudgetKeys {
     pub spelled_keys: Vec<BucketKey>,
     /// The keys under which b509b2b may have counted queries, with leading zeros or another ID format.
     pub former_keys: Vec<BucketKey>,
+    /// The keys under the schemes of the agent's first start, except those that a borrower has now. Only fences use them.
+    pub replaced_keys: Vec<BucketKey>,
     /// Derived from the borrower's key without what a scheme can add to it or remove from it.
     pub reduced_key: BucketKey,
     /// The other reduced keys that the borrower can have had, in an earlier release or as a free-form ID.
@@ -70,6 +72,7 @@ impl BudgetKeys {
         // No earlier release has counted such a query.
         (self.spelled_keys, self.former_keys) = Default::default();
         for key in (self.inherited_keys.iter_mut())
+            .chain(&mut self.replaced_keys)
             .chain(&mut self.former_reduced_keys)
             .chain([&mut self.key, &mut self.reduced_key])
         {
@@ -94,15 +97,18 @@ impl BudgetKeys {
     }
 
     /// Returns whether a fence of `fenced_keys` covers the budget. Similar IDs share a reduced key, so that counts
-    /// only if the fence has a key from other schemes. So do the former keys, which alone a fence of 28eb9ef9 can have.
+    /// only if the fence has a key from other schemes. A fence of 28eb9ef9 has only the `key` of its time.
     pub(crate) fn is_fenced_by(&self, fenced_keys: &KeyFilter) -> bool {
         let mut reduced_keys = [&self.reduced_key]
             .into_iter()
             .chain(&self.former_reduced_keys);
-        fenced_keys.contains(&self.key)
+        let mut keys = [&self.key]
+            .into_iter()
+            .chain(&self.inherited_keys)
+            .chain(&self.replaced_keys);
+        keys.any(|key| fenced_keys.contains(key))
             || fenced_keys.has_other_format(self.format_hash.unwrap_or_default())
-                && (reduced_keys.any(|key| fenced_keys.contains(&tag_reduced_key(key)))
-                    || (self.inherited_keys.iter()).any(|key| fenced_keys.contains(key)))
+                && reduced_keys.any(|key| fenced_keys.contains(&tag_reduced_key(key)))
     }
 
     fn get_cost(&self) -> Cost {

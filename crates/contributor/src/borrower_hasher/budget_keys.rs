@@ -56,6 +56,10 @@ impl BorrowerHasher {
         .map_or(Vec::new(), |first| {
             first.list_key_texts(borrower_id.as_field_text())
         });
+        let replaced_keys = (declared_spellings.iter())
+            .filter(|text| !schemes.is_key_text(text))
+            .map(|text| build_key(text))
+            .collect();
         if schemes.is_declared() {
             declared_spellings.extend(spellings);
         }
@@ -64,6 +68,7 @@ impl BorrowerHasher {
             inherited_keys: build_keys(&inherited_texts),
             spelled_keys: collect_distinct(spelled_texts.map(build_key)),
             former_keys: build_keys(&former_texts),
+            replaced_keys,
             reduced_key: build_key(&reduced_fields),
             former_reduced_keys: build_keys(&list_former_reduced_texts(
                 borrower_id.as_field_text(),
@@ -168,6 +173,29 @@ mod tests {
                 keys.former_reduced_keys.contains(&expected),
                 "{former_text}"
             );
+        }
+    }
+
+    #[test]
+    fn key_under_a_replaced_template_is_listed_unless_a_borrower_has_it() {
+        for (schemes, is_listed) in [
+            (r#"{"c": {"templates": ["c-#{1,9}"]}}"#, true),
+            (
+                r#"{"b": {"templates": ["b-#{1,9}"]}, "c": {"templates": ["c-#{1,9}"]}}"#,
+                false,
+            ),
+        ] {
+            let hasher = BorrowerHasher {
+                key: RootSecret::generate(&mut ChaCha20Rng::seed_from_u64(0))
+                    .derive_prf_key("test"),
+                schemes: serde_json::from_str(schemes).unwrap(),
+                format_hash: None,
+            };
+            let first = FormerFormat::Schemes(IdSchemes::from_templates(&["b-#{1,9}"]).unwrap());
+            let id = hasher.schemes.parse_request("c-12").unwrap();
+            let keys = hasher.derive_budget_keys(BankId(0), &id, None, Some(&first));
+            let former_key = build_bucket_key(BankId(0), hasher.derive_digest("b-12"));
+            assert_eq!(keys.replaced_keys.contains(&former_key), is_listed);
         }
     }
 

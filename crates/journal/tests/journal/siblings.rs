@@ -1033,8 +1033,8 @@ fn borrower_with_the_reduced_key_of_a_fenced_one_gets_its_own_fence() {
     assert_eq!(count_grants(&mut bank, 0), 0);
 }
 
-#[test]
-fn fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template() {
+/// Returns a bank whose agent 1 is down, and has fenced agent 0 under 28eb9ef9 for the key of format 1.
+fn start_bank_with_former_fence() -> TestBank {
     let mut bank = TestBank::start(2, 1, 3);
     bank.agents[0].journal = None;
     assert_eq!(bank.exhaust_revised_budget(1, 1), 3);
@@ -1047,8 +1047,48 @@ fn fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template() {
     bank.registers[0].rows.get_mut(&1).unwrap().fenced_keys = KeyFilter(bytes.collect());
     bank.restart_agent(0);
     bank.settle();
+    bank
+}
+
+#[test]
+fn fence_of_release_28eb9ef9_covers_the_borrower_after_an_added_template() {
+    let mut bank = start_bank_with_former_fence();
     let mut query = build_revised_query(2, 1);
-    query.keys.inherited_keys = vec![former_key];
+    query.keys.inherited_keys = vec![build_revised_query(1, 0).keys.key];
     assert!(!bank.request_contribution(0, query));
     assert_eq!(bank.exhaust_budget(0, 2), 2);
+}
+
+#[test]
+fn fence_of_release_28eb9ef9_covers_the_borrower_after_a_replaced_template() {
+    let mut bank = start_bank_with_former_fence();
+    let mut query = build_revised_query(2, 1);
+    query.keys.replaced_keys = vec![build_revised_query(1, 0).keys.key];
+    assert!(!bank.request_contribution(0, query));
+    assert_eq!(bank.exhaust_budget(0, 2), 2);
+}
+
+#[test]
+#[should_panic(expected = "the fence of 28eb9ef9 is void")]
+fn fence_of_release_28eb9ef9_covers_the_borrower_after_an_unrecorded_template() {
+    let mut bank = start_bank_with_former_fence();
+    assert_eq!(bank.exhaust_revised_budget(0, 1), 0);
+    let grant_count = bank.exhaust_revised_budget(0, 2);
+    assert_eq!(grant_count, 0, "the fence of 28eb9ef9 is void");
+}
+
+#[test]
+fn later_fence_beside_one_of_release_28eb9ef9_covers_no_similar_id() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_revised_budget(1, 1), 3);
+    bank.agents[1].journal = None;
+    let row = bank.registers[0].rows.get_mut(&1).unwrap();
+    row.fenced_keys.add_filter(&KeyFilter(vec![0; 1024]));
+    bank.restart_agent(0);
+    bank.settle();
+    let mut query = build_revised_query(1, 7);
+    query.keys.key = build_key(7);
+    assert!(bank.request_contribution(0, query));
+    assert_eq!(bank.exhaust_revised_budget(0, 1), 0);
 }

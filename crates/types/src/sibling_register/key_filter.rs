@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::compute_sha256;
 
 const BYTE_COUNT: usize = 2048;
-/// A filter of release 28eb9ef9 has this many bytes. Its formats are unknown, so it counts as having all.
+/// A filter of release 28eb9ef9 has this many bytes, and no formats.
 const FORMER_BYTE_COUNT: usize = BYTE_COUNT / 2;
 const HASH_COUNT: usize = 4;
 /// About 1,180 keys set this many bits in each byte on average, and 0.4% of the other keys then match.
@@ -50,10 +50,9 @@ impl KeyFilter {
 
     fn get_format_bits(&self) -> u64 {
         let bytes = &self.0[self.get_key_bytes().len()..];
-        match self.0.is_empty() {
-            true => 0,
-            false if self.is_saturated() => u64::MAX,
-            false => bytes.try_into().map_or(u64::MAX, u64::from_le_bytes),
+        match self.is_saturated() {
+            true => u64::MAX,
+            false => bytes.try_into().map_or(0, u64::from_le_bytes),
         }
     }
 
@@ -87,7 +86,7 @@ impl KeyFilter {
     /// Returns the bytes of an unsaturated filter with the same content and `length`, which is at least its own.
     fn extend_bytes(&self, length: usize) -> Vec<u8> {
         let mut bytes = self.0.repeat(2);
-        bytes.resize(length, if self.0.is_empty() { 0 } else { u8::MAX });
+        bytes.resize(length, 0);
         bytes
     }
 
@@ -163,7 +162,7 @@ mod tests {
         union.insert(b"a", 1);
         union.add_filter(&former);
         assert_eq!(union, extended);
-        assert!(union.contains(b"a") && union.has_other_format(1) && former.has_other_format(1));
+        assert!(union.contains(b"a") && !union.has_other_format(1));
         for filter in [former, union] {
             let count = (0..10_000_u32)
                 .filter(|key| filter.contains(&key.to_le_bytes()))
