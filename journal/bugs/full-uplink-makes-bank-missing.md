@@ -23,3 +23,6 @@ The link's goodput is not better: at 0.7 times the needed rate, a third to a hal
 
 **What remains.** Those four were not traced. A link that stalls before a vote has shown its queue looks like a bank that the leader cannot call, which must be left out.
 `bank_whose_full_link_stalls_its_votes_at_once_is_never_missing` is expected to fail.
+
+**A bank's own submissions cause it too, and the fix does not cover that.** An independent model tester had one bank submit 100 checks/s for 10 s through a 1 Mbit/s uplink. Of the other banks' 150 checks, 19 to 70 were incomplete, against 43 and 64 with cbfbf599.
+By reading, the agent does not limit what it sends, so its heartbeats share the queue, and their delay confirms an outage. No fix was tried, and the expected failure above has only the first trigger.
