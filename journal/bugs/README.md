@@ -535,6 +535,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [Full ledger links expire admitted checks](full-ledger-links-expire-checks.md)
 - [With full ledger links, a bank within its fair share was refused](full-ledger-links-refuse-fair-share.md)
 - [A lasting rise of the latency made the leader refuse nine checks in ten](higher-latency-collapses-window.md)
+- [After the replicas' disks slow down, checks that cannot finish are admitted](slower-disks-expire-admitted-checks.md)
 - [STALL11: jobs expired or were refused beside an idle group](jobs-stay-at-group-that-cannot-finish.md)
 - [A bank within its share was refused during a cold start](light-bank-refused-in-cold-start.md)
 - [CLIENT17: one long timeout extends every later job's retention](long-timeout-extends-retention.md)

@@ -288,3 +288,22 @@ fn refusals_end_after_a_burst_although_the_latency_has_risen() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "only known misses")]
+fn jobs_that_are_admitted_after_the_disks_slow_down_finish() {
+    let mut requirements = Requirements::default();
+    for fsync_ms in [300, 550] {
+        let jobs = run_scenario(&Scenario {
+            loads: vec![build_load(5.0, 3000)],
+            ..build_small_scenario(1, (3000, Fault::SlowFsync(fsync_ms)))
+        });
+        let summary = summarize_jobs(jobs.iter().filter(|job| job.arrival_ms >= 6000));
+        let admitted_count = summary.late_count + summary.on_time_count;
+        requirements.require_at_most(
+            format!("fsync rises to {fsync_ms} ms: percent late"),
+            compute_percent(summary.late_count, admitted_count),
+            1.0,
+        );
+    }
+}

@@ -18,6 +18,7 @@ pub const KNOWN_MISSES: &[(&str, f64)] = &[
     ("Workers, 35 ms, 4 x 233/s from 5000 ms, timeout 3000 ms: p99 of refusals", 1400.0),
     ("cold, lost packet: percent refused or late", 3.0),
     ("cold, very slow disks: percent refused or late", 2.0),
+    ("fsync rises to 550 ms: percent late", 65.0),
     ("review, AgentCpu, 20 ms, 350/s: percent unused", 31.0),
     ("review, AgentCpu, 20 ms, 70/s: percent unused", 32.0),
     ("review, LeaderLink, 20 ms, 350/s: percent unused", 34.0),

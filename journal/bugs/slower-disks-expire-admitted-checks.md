@@ -1,0 +1,14 @@
+# After the replicas' disks slow down, checks that cannot finish are admitted
+
+**Open.**
+
+**Found by** an independent model tester, on processes.
+
+**Symptom.** A shard served 5 checks/s with the default timeout, and every replica's fsync then took 700 ms. 34 of 94 admitted checks expired, nearly all within 20 s. With 10 checks/s and 550 ms, 75 of 166 expired.
+A round trip that rose to 420 ms expired 15 of 42. With an fsync of 300 ms, all 250 succeeded. cbfbf599 has the bug too.
+
+**Cause**, by reading. `Delay::predict_ms` returns at most the shortest delay ever seen plus the work divided by the rate. Both are from the fast period, and the rate decays over 10 s. The measured `PathDelays` are no lower bound for that prediction.
+
+**No fix was built.** The candidate is that lower bound. It would change every admission decision, and a slow sample must not refuse the rows that would replace it, so it needs the model's other seeds and runs on processes.
+
+**Test.** `jobs_that_are_admitted_after_the_disks_slow_down_finish` is expected to fail. In the model, 72 of 118 admitted jobs are late with 550 ms, and none with 300 ms. With 700 ms, all are.
