@@ -12,3 +12,14 @@ A round trip that rose to 420 ms expired 15 of 42. With an fsync of 300 ms, all 
 **No fix was built.** The candidate is that lower bound. It would change every admission decision, and a slow sample must not refuse the rows that would replace it, so it needs the model's other seeds and runs on processes.
 
 **Test.** `jobs_that_are_admitted_after_the_disks_slow_down_finish` is expected to fail. In the model, 72 of 118 admitted jobs are late with 550 ms, and none with 300 ms. With 700 ms, all are.
+
+## A burst on slow disks
+
+**Open, and a regression since cbfbf599.** The same tester submitted 150 checks to one group, 3 s after the fsync had risen to 340 ms. In 5 of 10 bursts, 63 or 64 of 136 admitted checks expired. At 300 ms, 3 of 16 bursts had expiries.
+cbfbf599 refused instead: it had no expiry in 6 bursts at 340 ms, and one in 16 bursts at 300 ms. But it finished only 9 to 15 checks of a burst, against 73 to 150 now.
+
+**Cause**, by reading, and not bisected. Since [the latency is measured](higher-latency-collapses-window.md#a-gradual-rise), a group's initial rows scale with `PathDelays`. So a second full batch starts after the first one's results, too late for its own commits, which the prediction above underestimates.
+
+**No fix was built.** The candidate is the same lower bound.
+
+**Test.** `admitted_jobs_of_a_burst_on_slow_disks_finish` is expected to fail. In the model, 76 jobs are late with 340 ms, and none with 300 ms.

@@ -307,3 +307,24 @@ fn jobs_that_are_admitted_after_the_disks_slow_down_finish() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "only known misses")]
+fn admitted_jobs_of_a_burst_on_slow_disks_finish() {
+    let mut requirements = Requirements::default();
+    for fsync_ms in [300, 340] {
+        let burst = build_bank_load(0, 1500.0, 3000, 6000..6100);
+        let jobs = run_scenario(&Scenario {
+            group_count: 1,
+            loads: vec![build_load(5.0, 3000), burst],
+            ..build_small_scenario(1, (3000, Fault::SlowFsync(fsync_ms)))
+        });
+        let summary = summarize_jobs(jobs.iter());
+        let admitted_count = summary.late_count + summary.on_time_count;
+        requirements.require_at_most(
+            format!("burst with an fsync of {fsync_ms} ms: percent late"),
+            compute_percent(summary.late_count, admitted_count),
+            1.0,
+        );
+    }
+}

@@ -16,6 +16,7 @@ pub const KNOWN_MISSES: &[(&str, f64)] = &[
     ("Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms, two agents: p99 of refusals", 1400.0),
     ("Workers, 35 ms, 4 x 233/s from 0 ms, timeout 3000 ms: p99 of refusals", 1500.0),
     ("Workers, 35 ms, 4 x 233/s from 5000 ms, timeout 3000 ms: p99 of refusals", 1400.0),
+    ("burst with an fsync of 340 ms: percent late", 27.0),
     ("cold, lost packet: percent refused or late", 3.0),
     ("cold, very slow disks: percent refused or late", 2.0),
     ("fsync rises to 550 ms: percent late", 65.0),
