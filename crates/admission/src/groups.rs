@@ -110,11 +110,8 @@ impl ShardLoad {
         let work_ms = (leased_count + collecting.block_count) as f64 / rate;
         // A stage's queue is at most its own rows, so one that has drained refuses no row.
         let collection_ms = collection.predict_ms(collecting.block_count as f64 / rate, now);
-        // Each commit follows the fsync in progress. The results need two, since a later one certifies them.
-        let min_commit_ms = 2.0 * measurements.path.fsync_ms;
-        let commit_ms = commit.predict_ms(work_ms, now).max(min_commit_ms);
-        let shard_ms =
-            (evaluation.predict_ms(leased_count as f64 / rate, now)).max(2.0 * min_commit_ms);
+        let commit_ms = commit.predict_ms(work_ms, now);
+        let shard_ms = evaluation.predict_ms(leased_count as f64 / rate, now);
         let slowest_ms = (window.delay.get_peak_ms(now))
             .min(RATE_MARGIN_FACTOR * target_ms)
             .max(work_ms.min(target_ms));
