@@ -9,7 +9,8 @@ A round trip that rose to 420 ms expired 15 of 42. With an fsync of 300 ms, all 
 
 **Cause**, by reading. `Delay::predict_ms` returns at most the shortest delay ever seen plus the work divided by the rate. Both are from the fast period, and the rate decays over 10 s. The measured `PathDelays` are no lower bound for that prediction.
 
-**No fix was built.** The candidate is that lower bound. It would change every admission decision, and a slow sample must not refuse the rows that would replace it, so it needs the model's other seeds and runs on processes.
+**Two attempts failed in the model.** A lower bound of one round trip and one fsync for each commit left 61% late. With two fsyncs for each of the three commits (65b757c8), neither expected failure of this entry kept its miss.
+But a cold shard on very slow disks then refused every check for good, and `rows_without_enough_time_block_no_later_row_of_their_bank` failed. Both bounds also raised the losses beside a backlog from under 20% to 27% and 32%.
 
 **Test.** `jobs_that_are_admitted_after_the_disks_slow_down_finish` is expected to fail. In the model, 72 of 118 admitted jobs are late with 550 ms, and none with 300 ms. With 700 ms, all are.
 
@@ -20,6 +21,6 @@ cbfbf599 refused instead: it had no expiry in 6 bursts at 340 ms, and one in 16 
 
 **Cause**, by reading, and not bisected. Since [the latency is measured](higher-latency-collapses-window.md#a-gradual-rise), a group's initial rows scale with `PathDelays`. So a second full batch starts after the first one's results, too late for its own commits, which the prediction above underestimates.
 
-**No fix was built.** The candidate is the same lower bound.
+**The attempts above are this one's too.** The change that causes it stays, since it ended lasting refusals of 80 to 90% on slow disks and a rising round trip.
 
 **Test.** `admitted_jobs_of_a_burst_on_slow_disks_finish` is expected to fail. In the model, 76 jobs are late with 340 ms, and none with 300 ms.
