@@ -1,17 +1,23 @@
 # Runs of the reproduction scripts, the fault matrix and the planted bugs
 
-All ran on a shared, saturated 32-core host. Each script and cell ran once on each build, and none was repeated after a failure.
+All ran on a shared, saturated 32-core host. Each script and cell ran once on each build, and a repetition after a failure is named.
 
 | Run | Commit | Result | Duration |
 |---|---|---|---|
-| The scripts below | cbfbf599 | 109 of 110 | 1,128 s on four cores |
-| The scripts below | 21fdfdde | 109 of 110 | 1,096 s on four cores |
+| The scripts below, without SOURCE and LOAD | cbfbf599 | 109 of 110 | 1,128 s on four cores |
+| The same | 21fdfdde | 109 of 110 | 1,096 s on four cores |
+| All scripts | 92b5db4c, and 5d3cd908 for those that need four cores | 145 of 147. LEDGER14's set-up missed its 700 ms, and passed on idle cores. | 749 s on 8 and 12 cores |
+| All scripts | 848b9e0b | 145 of 147 | 622 s on 12 cores |
+| SOURCE on PostgreSQL 15 | 848b9e0b | 28 of 28. SOURCE6 needs version 18. | |
+| The holds' model, in its four modes | 50d3a8f0 | 10,000 of 10,000 seeds | 20 min |
+| `scripts/test-fault-matrix --jobs 8` | 5d3cd908 | 85 of 85 | 11 min on ten cores |
 | `scripts/test-fault-matrix --jobs 3` | cbfbf599 | 85 of 85 | 26 min on four cores |
 | Its cells `agent.*` | 21fdfdde | 24 of 24 | 8 min on four cores |
 | `scripts/test-mutations`, in parts | cbfbf599 to 50d3a8f0 | Each of the 137 patches of 50d3a8f0 was caught | 83 min for the longest part, at the lowest priority |
 | `scripts/test-release` | a5e1126f | Passed | 42 min at a low priority |
 
-- The failing script is that of STALL13, which is [open](bugs/group-restart-during-bank-outage.md).
+- STALL13's script fails on every build, and is [open](bugs/group-restart-during-bank-outage.md). One of DEPLOY14's failed on 848b9e0b, and then [passed four times on four cores](bugs/rebalance-makes-healthy-banks-missing.md).
+- LOAD3's script ran with its default case only. With `kd2` it still [refuses a third of the checks](../docs/known-issues.md#needless-refusals), and `kd1` and LOAD9 fail in some runs.
 - The mutations never ran whole on one commit: 100 ran on the product code of cbfbf599, and 16 of those again at a01e370b. Those of holds and books ran at ad69d82d, 71bd1a26 or 50d3a8f0. Two patches of holds had become stale, and were rewritten.
 - Two patches fail their test indirectly. `no-fencing` panics in the ledger's own lookup, and `hold-unsynced-claim` makes a shard refuse the next claim.
 - `scripts/test-release` used existing release builds of 28eb9ef9 and 1ae7cd0. With `CARGO_TARGET_DIR` set, `cargo install` reused the archive's build, so it did not compile from an empty directory.
@@ -19,7 +25,7 @@ All ran on a shared, saturated 32-core host. Each script and cell ran once on ea
 
 ## The scripts
 
-Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-bugs.md), and they are not in this repository. The table has the results on 21fdfdde, which equal those on cbfbf599. It omits the sections SOURCE and LOAD.
+Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-bugs.md), and they are not in this repository. The table has the results on 848b9e0b, which has the final product code, with PostgreSQL 18.
 
 | Bug | Script | Result |
 |---|---|---|
@@ -66,6 +72,35 @@ Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-b
 | CLAIM21 | `holds/one-way-cut-refuses-holds-at-ready-agent` | PASS |
 | CLAIM22 | `holds/restart-forgets-fence-during-shard-outage` | PASS |
 | CLAIM23 | `limits/deleted-holds-stall-the-shard-at-midnight` | PASS |
+| SOURCE1 | `books/short-personal-number-is-zero-padded` | PASS |
+| SOURCE2 | `books/replaced-join-column-hides-writes` | PASS |
+| SOURCE3 | `books/database-restored-from-template` | PASS |
+| SOURCE4 | `books/default-argument-reads-clock` | PASS |
+| SOURCE5 | `books/function-time-zone-misses-midnight` | PASS |
+| SOURCE6 | `books/virtual-column-expression-changes` | PASS |
+| SOURCE7 | `books/unreadable-new-book-is-not-reported` | PASS |
+| SOURCE8 | `books/sibling-without-source-ignores-switch` | PASS |
+| SOURCE9 | `books/as-of-column-disables-replaced-book-guard` | PASS |
+| SOURCE10 | `books/non-ascii-column-name-counts-as-unnamed` | PASS |
+| SOURCE11 | `books/kw4-wrong-unit-in-one-branch` | PASS |
+| SOURCE12 | `books/kw4-numeric-id-cast-to-text` | PASS |
+| SOURCE13 | `books/scheme-rollout-reads-other-borrower` | PASS |
+| SOURCE14 | `books/kw16-round-id-fails-nearby-ids` | PASS |
+| SOURCE15 | `oldbooks/host-hangs-during-snapshot` | PASS |
+| SOURCE16 | `books/correlated-subquery-never-loads` | PASS |
+| SOURCE17 | `books/grouped-join-makes-reads-fall-behind` | PASS |
+| SOURCE18 | `books/unnumbered-application-forces-reloads` | PASS |
+| SOURCE19 | `books/nan-amount-refuses-book` | PASS |
+| SOURCE19 | `books/joint-loan-with-fractional-cent` | PASS |
+| SOURCE20 | `books/fractional-cent-change-forces-reload` | PASS |
+| SOURCE21 | `books/lagging-standby-displaces-newer-snapshot` | PASS |
+| SOURCE22 | `books/half-overwritten-book-takes-new-as-of` | PASS |
+| SOURCE23 | `books/first-address-of-host-drops-packets` | PASS |
+| SOURCE24 | `books/serializable-default-bars-standby` | PASS |
+| SOURCE25 | `books/change-log-reinstalled-by-superuser` | PASS |
+| SOURCE26 | `books/pruning-stalls-logical-replication` | PASS |
+| SOURCE27 | `books/book-check-misses-failing-borrowers` | PASS |
+| SOURCE27 | `books/book-check-passes-superseded-book` | PASS |
 | DEPLOY1 | `upgrade/second-adoption-omits-added-lender` | PASS |
 | DEPLOY2 | `upgrade/upgrade-revives-replaced-book` | PASS |
 | DEPLOY3 | `upgrade/upgrade-during-ca-rotation-disables-authority` | PASS |
@@ -83,7 +118,7 @@ Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-b
 | DEPLOY13 | `upgrade/status-checks-ignore-policy-of-added-shard` | PASS |
 | DEPLOY13 | `upgrade/activated-bank-without-second-policy-fails-its-checks` | PASS |
 | DEPLOY14 | `upgrade/rebalance-fails-checks-of-healthy-banks` | PASS |
-| DEPLOY14 | `recovery/rebalance-fails-checks-of-healthy-banks` | PASS |
+| DEPLOY14 | `recovery/rebalance-fails-checks-of-healthy-banks` | FAIL: BUG: with every process running, the checks around 4 added shards ended as {'succeeded': 1599, 'incomplete': 1} |
 | DEPLOY15 | `upgrade/resync-runbook-fails-after-ca-rotation` | PASS |
 | DEPLOY15 | `recovery/second-recovery-refuses-the-same-copy` | PASS |
 | BUDGET1 | `privacy/damaged-book-row-is-logged-in-plaintext` | PASS |
@@ -122,6 +157,16 @@ Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-b
 | STALL11 | `ledger/group-without-triples-blocks-the-other-group` | PASS |
 | STALL12 | `workers/small-policy-makes-pauses-discard-the-pool` | PASS |
 | STALL13 | `workers/kw15-group-restart-during-bank-outage` | FAIL: BUG: the running bank's job is {'state': 'succeeded', 'complete': False, 'fee': 'charged'}, and the other bank's job is {'state': 'expired', 'complete': None, 'fee': 'refunded'} |
+| LOAD1 | `limits/known-kh3-cold-shard-with-slow-disks` | PASS |
+| LOAD2 | `limits/burst-during-bank-outage-starves-other-banks` | PASS |
+| LOAD3 | `limits/known-kd1-kd2-kw14-slow-agent-machine` | PASS |
+| LOAD4 | `regressions/slow-bank-disk-refuses-other-banks-checks` | PASS |
+| LOAD5 | None | |
+| LOAD6 | `limits/burst-with-long-timeout-is-refused` | PASS |
+| LOAD7 | `history/repeat-inherits-timeout-of-first-request` | PASS |
+| LOAD8 | `clients/review-drains-live-reserve` | PASS |
+| LOAD9 | `limits/backlog-with-long-timeouts-refuses-small-banks` | PASS |
+| LOAD10 | None | |
 | TOOL1 | `clients/batch-shifted-cells-approve` | PASS |
 | TOOL2 | `clients/batch-stray-quote-drops-rows` | PASS |
 | TOOL2 | `clients/batch-blank-line-deletes-later-results` | PASS |

@@ -96,7 +96,7 @@ A script checked that each named test is in the source, and that it is marked as
 | DEPLOY11 | `restore` used the wrong directory | fixed | `each_consent_permits_one_restore_in_its_own_directory`. [Entry](bugs/restore-into-wrong-directory.md). |
 | DEPLOY12 | `--status` accepted a stopped agent | fixed | `bank_is_activated_only_while_its_agent_runs_with_every_policy`. [Entry](bugs/status-accepts-stopped-agent.md). |
 | DEPLOY13 | `--status` ignored missing policies | fixed | `added_shard_gets_slots_only_with_every_policy`. [Entry](bugs/status-ignores-policies-of-joining-processes.md). |
-| DEPLOY14 | A rebalance made banks missing | fixed | `bank_has_no_outage_while_its_agent_learns_of_a_rebalance`. One incomplete check in 1,600 on one busy core was not traced. [Entry](bugs/rebalance-makes-healthy-banks-missing.md). |
+| DEPLOY14 | A rebalance made banks missing | open | `bank_has_no_outage_while_its_agent_learns_of_a_rebalance`. One incomplete check in 1,600 on one busy core showed twice, was not traced, and has no expected failure. [Entry](bugs/rebalance-makes-healthy-banks-missing.md). |
 | DEPLOY15 | Two runbooks failed as printed | fixed | `resync_after_a_switch_needs_the_newest_ca_key_and_nothing_else`, `each_consent_permits_one_restore_in_its_own_directory`. [Entry](bugs/second-recovery-refuses-same-copy.md). |
 | BUDGET1 | A damaged row was logged | fixed | `damaged_book_puts_no_id_and_no_amount_in_any_message_or_file`. [Entry](bugs/damaged-row-is-logged.md). |
 | BUDGET2 | Changed templates restored budgets | open | Narrowed: `borrower_has_one_budget_through_every_change_of_templates`. Similar IDs remain: `concurrent_jobs_beside_a_similar_id_share_one_budget` (xfail). [Entry](bugs/changed-budget-key-voids-fence.md). |
