@@ -55,3 +55,18 @@ The loops ran on 4 to 8 cores of a host with a load average of 140 to 270, with 
 | `processes` | 2 | 0 |
 | `faults` | 1 | 0 |
 | `rust`, without the simulations and `bulwark-mpc` | 1 | 0 |
+
+## A refused run of CI: ports that a test had not reserved
+
+`released_ledger_data_is_refused_in_another_cluster` started a replica on its fixture's port, 32257. Each new cluster takes a random one of 421 port blocks, so with ten blocks in use about one run in 40
+finds that one taken. CI's message was cut before the error. With the fixtures' ports held by another process, the test failed at the same step, with the same first log line, the same 2 ms until the
+error, and "Address already in use". `scripts/test` now keeps 1,000 characters from each end of a line.
+
+| Test | Dependence on a port | Change |
+|---|---|---|
+| `released_ledger_data_is_refused_in_another_cluster`, `..._in_another_shard` | The fixture's ports. Both failed while these were held. | The process listens on port 0 |
+| `worker_stops_at_a_key_file_of_a_newer_release` | It reclaimed the fixture's block, whose ports a killed cluster's processes can still hold | The same |
+| `a_restart_keeps_data_and_urls_and_takes_new_positions`, `a_cluster_whose_ports_another_has_taken_moves` | Another cluster could take the block while this one was stopped | They hold the block's last port |
+| `parts_of_a_running_cluster_merge_into_one_report`, and the client's PostgreSQL and PgBouncer servers | An ephemeral port was released before its server bound it, and during restarts | A bound socket that never listens keeps it |
+
+Only the first row was seen to fail. No assertion, limit or workload changed. All 22 tests of `released` pass while every fixture's ports are held.

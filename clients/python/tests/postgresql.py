@@ -44,10 +44,13 @@ def read_manual_example(language: str) -> str:
     return text.split(f"```{language}\n")[1].split("```")[0]
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port: int = listener.getsockname()[1]
-        return port
+@contextmanager
+def reserve_port() -> Iterator[int]:
+    """Yields a port that a server can bind, and that the kernel assigns to no other socket."""
+    with socket.socket() as guard:
+        guard.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        guard.bind(("127.0.0.1", 0))
+        yield guard.getsockname()[1]
 
 
 def find_program(name: str) -> str:
@@ -69,9 +72,9 @@ class Server:
     certificate_file: Path
     key_file: Path
 
-    def __init__(self, directory: Path, primary: "Server | None") -> None:
+    def __init__(self, directory: Path, port: int, primary: "Server | None") -> None:
         self.directory = directory
-        self.port = find_free_port()
+        self.port = port
         grant_access(directory)
         if primary:
             self.certificate_file = primary.certificate_file
@@ -121,8 +124,8 @@ class Server:
 @contextmanager
 def start_server(primary: Server | None = None) -> Iterator[Server]:
     """Starts a server with `SCHEMA` and the manual's views, or a streaming standby of `primary`."""
-    with tempfile.TemporaryDirectory() as directory:
-        server = Server(Path(directory), primary)
+    with tempfile.TemporaryDirectory() as directory, reserve_port() as port:
+        server = Server(Path(directory), port, primary)
         server.run_pg_ctl("start")
         try:
             if not primary:
@@ -132,10 +135,7 @@ def start_server(primary: Server | None = None) -> Iterator[Server]:
             server.run_pg_ctl("stop")
 
 
-@contextmanager
-def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
-    """Starts PgBouncer in transaction mode, and returns its port."""
-    port = find_free_port()
+def write_pgbouncer_config(server: Server, port: int, pool_size: int) -> None:
     (server.directory / "users.txt").write_text(f'"bulwark" "{PASSWORD}"\n')
     (server.directory / "pgbouncer.ini").write_text(
         f"[databases]\npostgres = host={server.directory} port={server.port}\n[pgbouncer]\n"
@@ -146,17 +146,24 @@ def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
         f"client_tls_cert_file={server.certificate_file}\nclient_tls_key_file={server.key_file}\n"
     )
 
+
+@contextmanager
+def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
+    """Starts PgBouncer in transaction mode, and returns its port."""
+
     def is_listening() -> bool:
         with socket.socket() as client:
             return client.connect_ex(("127.0.0.1", port)) == 0
 
     command = [find_program("pgbouncer"), "--quiet", "pgbouncer.ini"]
-    with subprocess.Popen(command, cwd=server.directory, user=USER) as process:
-        try:
-            wait_until(is_listening, "PgBouncer listens")
-            yield port
-        finally:
-            process.terminate()
+    with reserve_port() as port:
+        write_pgbouncer_config(server, port, pool_size)
+        with subprocess.Popen(command, cwd=server.directory, user=USER) as process:
+            try:
+                wait_until(is_listening, "PgBouncer listens")
+                yield port
+            finally:
+                process.terminate()
 
 
 def build_positions(connection: str, **settings: Any) -> dict[str, Any]:

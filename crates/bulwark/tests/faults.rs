@@ -3,7 +3,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     path::Path,
     process::{Child, Command, Stdio},
     time::{Duration, SystemTime},
@@ -12,7 +11,7 @@ use std::{
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
 use bulwark_types::ids::BankId;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
+use tokio::{net::TcpSocket, sync::Mutex};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_bulwark");
 const LEADER: &str = "ledger:0:leader";
@@ -333,10 +332,16 @@ async fn parts_of_a_running_cluster_merge_into_one_report() {
         directory,
         "positions --seed 7 --banks 4 --directory positions",
     ));
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners
+    // These never listen, so the load processes can bind the ports, but the kernel assigns them to no other socket.
+    let port_guards = [(); 2].map(|()| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket
+    });
+    let ports = port_guards
         .each_ref()
-        .map(|listener| listener.local_addr().unwrap().port());
+        .map(|socket| socket.local_addr().unwrap().port());
     let build_url = |bank: u16| {
         (
             BankId(bank),
@@ -360,7 +365,6 @@ async fn parts_of_a_running_cluster_merge_into_one_report() {
         .start(Launcher::new(BINARY), Duration::from_secs(120))
         .await
         .unwrap();
-    drop(listeners);
 
     for rate in [10, 20] {
         let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;

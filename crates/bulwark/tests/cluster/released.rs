@@ -11,7 +11,7 @@ use std::{
     process::Command,
 };
 
-use bulwark_deploy::{ClusterManifest, LocalCluster, Signal};
+use bulwark_deploy::{ClusterManifest, LocalCluster, ProcessDirectory, Signal};
 use bulwark_messages::document::{DocumentState, JobDocument};
 use bulwark_types::{
     ids::{BankId, JobId},
@@ -25,6 +25,7 @@ use serde_json::{Value, json};
 use crate::support::{
     Workspace, assert_refused, build_client, build_small_options,
     desk::{Desk, assert_approved, build_request},
+    parse_node,
     recovery::restore_shard,
     run_successfully,
     up::Up,
@@ -94,6 +95,15 @@ async fn start_fixture(workspace: &Workspace) -> (Up, Webhook) {
     let _port_guard = TcpListener::bind((host, first_port - 1));
     let arguments = format!("--callback-url {}", webhook.url);
     (Up::start(workspace, &arguments).await, webhook)
+}
+
+/// Makes `node` listen on ports that the kernel picks, since any other cluster can hold the fixture's.
+fn assign_ephemeral_ports(workspace: &Workspace, node: &str) {
+    let directory = ProcessDirectory::new(&workspace.join("cluster"), parse_node(node));
+    let mut config = directory.read_config().unwrap();
+    config.node.listen_address.set_port(0);
+    config.node.admin_address.set_port(0);
+    directory.write_config(&config).unwrap();
 }
 
 fn connect_bank(up: &Up, bank: BankId) -> Desk {
@@ -310,6 +320,7 @@ async fn a_backup_that_a_released_restore_abandoned_is_refused() {
 #[tokio::test]
 async fn released_ledger_data_is_refused_in_another_shard() {
     let (workspace, _) = adopt_fixture("1ae7cd0/grown").await;
+    assign_ephemeral_ports(&workspace, "ledger:0:0");
     let arguments =
         "--config cluster/ledger-0-0/node.toml --data-directory cluster/ledger-1-0/data";
     for command in ["node", "ledger backup --output mislabelled"] {
@@ -328,6 +339,7 @@ async fn released_ledger_data_is_refused_in_another_cluster() {
         fs::rename(workspace.join("cluster/ledger-0-0/data"), &data_directory).unwrap();
         drop(workspace);
         let (workspace, _) = adopt_fixture("b509b2b/redelivered").await;
+        assign_ephemeral_ports(&workspace, "ledger:0:0");
         let _created =
             LocalCluster::create(&workspace.join("created"), &build_small_options()).unwrap();
         for cluster in ["cluster", "created"] {
@@ -532,8 +544,9 @@ async fn check_released_authority(release: &str) {
 async fn worker_stops_at_a_key_file_of_a_newer_release() {
     let (workspace, _) = extract_fixture(RELEASES[0]).await;
     run_successfully(&workspace, "authority adopt --directory cluster/authority").await;
-    // Opening reserves the cluster's ports, and moves it if they are taken.
+    // Opening installs the record.
     let _cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
+    assign_ephemeral_ports(&workspace, "worker:0:0");
     let path = workspace.join("cluster/worker-0-0/data/key-share");
     let body = b"\x03an encoding of version 3";
     let newer_file = [&body[..], blake3::hash(body).as_bytes()].concat();

@@ -14,6 +14,13 @@ use crate::support::{
     wait_until,
 };
 
+/// Keeps the port block of a small cluster from other tests while it is stopped. A new cluster needs all
+/// 64 ports of a block, and a restarted one only the first and those of its processes.
+fn bind_last_port_of_block(up: &Up) -> TcpListener {
+    let (host, port) = split_address(&up.manifest.processes[0].address).unwrap();
+    TcpListener::bind((host, port | 63)).unwrap()
+}
+
 #[tokio::test]
 async fn the_demo_verifies_every_verdict() {
     let workspace = Workspace::acquire().await;
@@ -32,6 +39,7 @@ async fn a_restart_keeps_data_and_urls_and_takes_new_positions() {
     let first = up.desk.run_check("first", &build_request("b-1")).await;
     assert_approved(&first, &up.desk.fetch_jwks().await);
     let url = up.manifest.banks[0].url.clone();
+    let _block_guard = bind_last_port_of_block(&up);
     assert_refused(&workspace, "up --directory cluster", &["already running"]).await;
     assert!(up.end_with(Signal::INT).await.success());
 
@@ -58,6 +66,7 @@ async fn a_cluster_whose_ports_another_has_taken_moves() {
     let up = Up::start(&workspace, "--banks 3 --groups 1").await;
     let first = up.desk.run_check("first", &build_request("b-1")).await;
     let address = up.manifest.processes[0].address.clone();
+    let _block_guard = bind_last_port_of_block(&up);
     // The processes end with a killed parent.
     up.end_with(Signal::KILL).await;
 
