@@ -90,3 +90,36 @@ Found by an independent model tester, as a regression of the repair for `count(f
 **Tests.** Five more shapes in `branch_beside_an_equal_fallback_has_its_own_means`, and both testers' scripts. No independent tester has tried this fix.
 
 **Open.** A probe still alters a join key from which an amount is computed, and can then scan its operand for each loan. That is an outage, and the attempt above to avoid it gave a wrong answer. The expected failure is `unit_check_keeps_the_index_on_a_key_from_which_an_amount_is_computed`.
+
+## A probe altered keys, codes and divisors together with the amount
+
+Found by an independent model tester. The first two forms were regressions of the fix above.
+
+| Form | Symptom | Cause |
+|---|---|---|
+| `principal * (term - number)` in a subquery that selects by `number` | One booking made the bank missing | Halving merged two numbers, so the subquery returned two rows |
+| `CASE currency WHEN 840 THEN balance END` | A debtor was approved | The altered code selected the fallback |
+| `balance / exchange_rate` | The same | The two alterations cancelled |
+| A whole row, as in `get_balance(serviced)` | The same | It had no input column, and so no probe |
+
+**Fix.** Two inputs of an amount are never altered together. If an amount has several in one operand, each column has its own two probes.
+So the agent need not know which is a key: a probe in which a scalar subquery returns several rows just ends, and the others still run. Any other error refuses the book as before.
+The test expression of a `CASE` is a condition, and no input. A whole row beside a table's amount refuses the book.
+
+| Option | Why not (none was built) |
+|---|---|
+| Alter a join key only if the amount has no other input | It would hide the unit of a compared `balance` in `balance + fee` with a fee of 0 |
+| `LIMIT 1` in each scalar subquery of a probe | It changes plans, and the text does not mark those subqueries |
+| Alter each column of a whole row | That includes the loan's key, which loses the index and moves rows to other loans |
+| Alter each column alone in every view | An ordinary view with three amounts would need seven reads for each operand, instead of three |
+
+**Tests.** `probe_that_merges_the_keys_of_a_subquery_refuses_only_a_wrong_unit`, `second_input_of_an_amount_hides_no_wrong_unit` and `whole_row_of_a_union_beside_a_fallback_is_refused`. Each failed without the fix.
+
+**Cost.** Two reads for each input column of an outer-joined operand that gives an amount several inputs, instead of two in all. That was not timed. A correct view with such a whole row must name its columns, also under an inner join.
+
+**Open.** A probe shows nothing if its alteration makes the view drop the row, since the fallback then gives the same amount.
+
+- The tester's fifth form joins on `balance = (SELECT max(balance) ...)` over a second `UNION`. Altering that column alone still loses the row: `wrong_unit_of_an_amount_that_must_equal_another_copy_is_refused`.
+- Columns share a probe if each is its amount's only input, and one can be a join key: `wrong_unit_beside_an_amount_from_a_join_key_is_refused`.
+
+Altering the fallback instead of the operand might close both. It needs a rewrite of every table's reads, and was not built.

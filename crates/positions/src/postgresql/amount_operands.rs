@@ -31,8 +31,17 @@ const WHOLE_ROW: i16 = 0;
 const NUMBER_OUTPUT_FUNCTIONS: &str =
     "int2out int4out int8out numeric_out float4out float8out cash_out";
 
-/// For operands that are not themselves a `UNION`, whether each column is a number from which the value is computed.
-pub type InputColumns = Vec<(Operand, Vec<bool>)>;
+/// The columns from which a value is computed, of an operand that is not itself a `UNION`.
+#[derive(Clone)]
+pub struct OperandInputs {
+    pub operand: Operand,
+    pub column_count: usize,
+    /// Of those that are numbers, from 0.
+    pub column_indexes: BTreeSet<usize>,
+    pub has_whole_row: bool,
+}
+
+pub type InputColumns = Vec<OperandInputs>;
 
 /// One combination of operands.
 #[derive(Clone, Default)]
@@ -237,14 +246,20 @@ impl<'a> Tracer<'a> {
             let is_number = data_type.is_some_and(|data_type| {
                 (NUMBER_OUTPUT_FUNCTIONS.split(' ')).any(|name| name == data_type.output_function)
             });
-            if is_number && index + 1 == number as usize {
+            if is_number && (number == WHOLE_ROW || index + 1 == number as usize) {
                 let (operand, inputs) = (Operand::new(union, side), &mut *self.input_columns);
-                let position = inputs.iter().position(|(other, _)| *other == operand);
+                let position = inputs.iter().position(|other| other.operand == operand);
                 let position = position.unwrap_or_else(|| {
-                    inputs.push((operand, vec![false; types.len()]));
+                    inputs.push(OperandInputs {
+                        operand,
+                        column_count: types.len(),
+                        column_indexes: BTreeSet::new(),
+                        has_whole_row: false,
+                    });
                     inputs.len() - 1
                 });
-                inputs[position].1[index] = true;
+                inputs[position].column_indexes.insert(index);
+                inputs[position].has_whole_row |= number == WHOLE_ROW;
             }
         }
         Ok(())
@@ -315,6 +330,13 @@ impl<'a> Tracer<'a> {
                 return self.trace_query(node.get_field("subselect")?, 1, scopes);
             }
             "SUBLINK" => return Ok(build_undivided_paths()),
+            "CASEEXPR" => {
+                return combine_paths([
+                    self.trace_without_inputs(node.get_field("arg")?, scopes),
+                    self.trace_value(node.get_field("args")?, scopes),
+                    self.trace_value(node.get_field("defresult")?, scopes),
+                ]);
+            }
             "CASEWHEN" => return self.trace_value(node.get_field("result")?, scopes),
             "AGGREF" | "WINDOWFUNC" => {
                 let arguments = node.get_field("args")?;

@@ -18,7 +18,8 @@ use tokio_postgres::SimpleQueryRow;
 
 use super::{
     SourceContext, amount_operands::MAX_BRANCH_COUNT, branch_probes::Successors,
-    connection::Connection, layout::Layout, timing::SNAPSHOT_TIMEOUT, units::check_means,
+    connection::Connection, error::is_cardinality_violation, layout::Layout,
+    timing::SNAPSHOT_TIMEOUT, units::check_means,
 };
 use crate::{Book, LoanKey, config::ExpectedMeans};
 
@@ -161,7 +162,12 @@ impl BranchMeans {
                     "; if a privilege is missing, let the agent's role read its columns, and all others that the views read",
                 ),
             };
-            (means.read_branch(connection, &statement, index, book).await).with_context(|| {
+            let result = if index < branch_count {
+                means.read_branch(connection, &statement, index, book).await
+            } else {
+                means.read_probe(connection, &statement, index, book).await
+            };
+            result.with_context(|| {
                 format!(
                     "cannot check the unit of the loans of {}{advice}; if all branches have the right unit, set expected_mean_cents_by_table.{relation_name:?} = {{}}",
                     branch.name
@@ -169,6 +175,24 @@ impl BranchMeans {
             })?;
         }
         Ok(means)
+    }
+
+    /// Like [`Self::read_branch`], but ends without an error if a scalar subquery returns several rows.
+    async fn read_probe(
+        &mut self,
+        connection: &Connection,
+        statement: &str,
+        index: usize,
+        book: &Book,
+    ) -> Result<()> {
+        (connection.run_statements("SAVEPOINT probe", SNAPSHOT_TIMEOUT)).await?;
+        if let Err(error) = self.read_branch(connection, statement, index, book).await
+            && !is_cardinality_violation(&error)
+        {
+            return Err(error);
+        }
+        (connection.run_statements("ROLLBACK TO probe; RELEASE probe", SNAPSHOT_TIMEOUT)).await?;
+        Ok(())
     }
 
     /// `statement` opens the cursor `bulwark_branch`. A function that returned all rows would first write them to disk.

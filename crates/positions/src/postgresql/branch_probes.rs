@@ -1,14 +1,18 @@
 //! Finds out whether an operand of a `UNION` supplies an amount that the relation also has without that `UNION`, as under
 //! `coalesce(serviced.balance, loans.last_balance)`. No branch's rows show that.
 //!
-//! Invariant: such an amount counts for an operand if it changes with that operand's numbers.
+//! Invariant: such an amount counts for an operand if it changes with one of that operand's numbers. Two inputs of an
+//! amount are never altered together, since their effects can cancel.
+//!
+//! An altered key can give a scalar subquery several rows. That error ends only the probe, and not those of other inputs.
 
 use std::collections::BTreeSet;
 
+use anyhow::{Result, ensure};
 use bulwark_sealing::VALUE_COUNT;
 
 use super::{
-    amount_operands::{InputColumns, Path},
+    amount_operands::{InputColumns, OperandInputs, Path},
     union_operands::Operand,
 };
 
@@ -34,11 +38,16 @@ pub struct Probe {
 /// branch without its `UNION` has an amount from a table.
 pub fn list_probes(
     paths: &[(Path, [bool; VALUE_COUNT])],
-    input_columns: &InputColumns,
-) -> Vec<Probe> {
+    input_columns: &[InputColumns; VALUE_COUNT],
+) -> Result<Vec<Probe>> {
     let kept = Vec::from_iter(paths.iter().map(|(path, _)| path.list_kept_operands()));
     let mut probes = Vec::new();
-    for &(operand, ref columns) in input_columns {
+    let mut visited_operands = BTreeSet::new();
+    for first_inputs in input_columns.iter().flatten() {
+        let operand = first_inputs.operand;
+        if !visited_operands.insert(operand) {
+            continue;
+        }
         let indexes =
             Vec::from_iter((0..paths.len()).filter(|&index| kept[index].contains(&operand)));
         let find_successors = |(index, (path, _)): (usize, &(Path, _))| {
@@ -61,18 +70,45 @@ pub fn list_probes(
         let kept_operands = (indexes.iter()).fold(kept[indexes[0]].clone(), |common, &index| {
             &common & &kept[index]
         });
-        for alteration in ALTERATIONS {
-            let format_cell = |(index, &is_input)| {
-                if is_input { alteration } else { "{}" }.replace("{}", &format!("c{index}"))
-            };
-            probes.push(Probe {
-                operand,
-                cells: columns.iter().enumerate().map(format_cell).collect(),
-                kept_operands: kept_operands.clone(),
-                branch_index: indexes[0],
-                successors: successors.clone(),
-            });
+        let amount_inputs =
+            (input_columns.iter().flatten()).filter(|inputs| inputs.operand == operand);
+        for column_indexes in list_column_groups(&Vec::from_iter(amount_inputs))? {
+            for alteration in ALTERATIONS {
+                let format_cell = |index| {
+                    let is_altered = column_indexes.contains(&index);
+                    if is_altered { alteration } else { "{}" }.replace("{}", &format!("c{index}"))
+                };
+                probes.push(Probe {
+                    operand,
+                    cells: (0..first_inputs.column_count).map(format_cell).collect(),
+                    kept_operands: kept_operands.clone(),
+                    branch_index: indexes[0],
+                    successors: successors.clone(),
+                });
+            }
         }
     }
-    probes
+    Ok(probes)
+}
+
+/// Returns the indexes of the columns that each probe of one operand alters. `amount_inputs` has those of each amount.
+fn list_column_groups(amount_inputs: &[&OperandInputs]) -> Result<Vec<Vec<usize>>> {
+    // A row includes its keys, and altering those would move it to another loan.
+    ensure!(
+        amount_inputs.iter().all(|inputs| !inputs.has_whole_row),
+        "an amount is computed from a table and from a whole row of a UNION, expected named columns"
+    );
+    let indexes = BTreeSet::from_iter(
+        amount_inputs
+            .iter()
+            .flat_map(|inputs| inputs.column_indexes.iter().copied()),
+    );
+    let has_single_inputs = amount_inputs
+        .iter()
+        .all(|inputs| inputs.column_indexes.len() == 1);
+    Ok(if has_single_inputs {
+        vec![Vec::from_iter(indexes)]
+    } else {
+        indexes.into_iter().map(|index| vec![index]).collect()
+    })
 }

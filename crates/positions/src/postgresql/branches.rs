@@ -56,7 +56,7 @@ impl Branch {
         relation: &Relation,
         columns: &LoanColumns,
     ) -> Result<Result<Vec<Self>>> {
-        let mut input_columns = InputColumns::new();
+        let mut input_columns = Default::default();
         let paths = match list_amount_paths(definitions, relation.oid, &mut input_columns) {
             Ok(paths) if !paths.is_empty() => paths,
             result => return Ok(result.map(|_| Vec::new())),
@@ -128,7 +128,10 @@ impl Branch {
                 equality_operator: equality_operator.clone(),
             })
         };
-        let probes = list_probes(&paths, &input_columns);
+        let probes = match list_probes(&paths, &input_columns) {
+            Ok(probes) => probes,
+            Err(cause) => return Ok(Err(cause)),
+        };
         let branches = (0..paths.len()).map(|index| build_branch(index, None));
         let probes = (probes.iter()).map(|probe| build_branch(probe.branch_index, Some(probe)));
         Ok(branches.chain(probes).collect())
@@ -189,12 +192,17 @@ fn list_paths(
 fn list_amount_paths(
     definitions: &Definitions,
     relation_oid: u32,
-    input_columns: &mut InputColumns,
+    input_columns: &mut [InputColumns; VALUE_COUNT],
 ) -> Result<Vec<(Path, [bool; VALUE_COUNT])>> {
     let mut paths = Vec::<(Path, [bool; VALUE_COUNT])>::new();
     for (amount_index, name) in AMOUNT_COLUMNS.into_iter().enumerate() {
         let names = [name, &name.replace("_cents", "_dollars")];
-        for path in list_paths(definitions, relation_oid, &names, input_columns)? {
+        for path in list_paths(
+            definitions,
+            relation_oid,
+            &names,
+            &mut input_columns[amount_index],
+        )? {
             let index = (paths.iter()).position(|(other, _)| other.operands == path.operands);
             let index = index.unwrap_or_else(|| {
                 paths.push((path.clone(), Default::default()));

@@ -299,8 +299,15 @@ impl<'a> ChangeLog<'a> {
                 indexes => format!(" AND found_indexes && ARRAY{indexes:?}"),
             };
             for (strategy, query) in queries.into_iter().flatten() {
+                let mut statement =
+                    format!("RETURN QUERY SELECT {index}, * FROM ({query}) AS branch_rows;");
+                if !branch.successors.is_empty() {
+                    statement = format!(
+                        "BEGIN {statement} EXCEPTION WHEN cardinality_violation THEN NULL; END;"
+                    );
+                }
                 reads += &format!(
-                    "\n    IF $2 = {}{condition} THEN RETURN QUERY SELECT {index}, * FROM ({query}) AS branch_rows; END IF;",
+                    "\n    IF $2 = {}{condition} THEN {statement} END IF;",
                     strategy as u8
                 );
             }

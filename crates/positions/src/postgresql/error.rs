@@ -8,6 +8,8 @@ use tokio_postgres::error::{DbError, Severity, SqlState};
 const SCHEMA_ERROR_CLASSES: [&str; 6] = ["08P01", "0A", "25", "3F", "42", "55000"];
 /// Those of errors about connections, conflicts, resources, locks and cancellations.
 const TRANSIENT_ERROR_CLASSES: [&str; 5] = ["08", "40", "53", "55P03", "57"];
+/// `admin_shutdown`, `crash_shutdown` and `cannot_connect_now`.
+const SHUTDOWN_ERROR_CODES: [&str; 3] = ["57P01", "57P02", "57P03"];
 
 /// A request to the server failed.
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +94,20 @@ pub fn is_transient(error: &anyhow::Error) -> bool {
 /// Returns whether the server has ended the statement, as `statement_timeout` does.
 pub fn is_cancellation(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(QueryError::Server(error)) if *error.code() == SqlState::QUERY_CANCELED)
+}
+
+/// Returns whether a scalar subquery has returned several rows.
+pub fn is_cardinality_violation(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(QueryError::Server(error)) if *error.code() == SqlState::CARDINALITY_VIOLATION)
+}
+
+/// Returns whether a server that has stopped causes `error`. A timeout is no such error.
+pub fn is_server_stopped(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(QueryError::Server(error)) => has_class(error, &SHUTDOWN_ERROR_CODES),
+        Some(QueryError::Connection(_)) => true,
+        _ => false,
+    }
 }
 
 /// Returns whether the server, a pooler or a firewall has closed the connection.

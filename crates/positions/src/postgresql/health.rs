@@ -12,7 +12,7 @@ use tokio::{
 use super::{
     PostgresqlError, SourceContext,
     connection::{Connection, READ_COMMITTED, SERVER_STATE_QUERY, ServerState},
-    error::QueryError,
+    error::{QueryError, is_server_stopped},
     timelines::{self, Timelines},
     timing::{HEALTH_CHECK_TIMEOUT, HEDGE_DELAY, MAX_HEALTH_CONNECTION_AGE},
 };
@@ -84,7 +84,11 @@ impl HealthChecker {
                     .iter()
                     .any(|other| has_earlier_timeline(server, *other))
             {
-                *result = self.probes[index].check_host(&self.context, index).await;
+                match self.probes[index].check_host(&self.context, index).await {
+                    // It may still book loans, so its first answer counts.
+                    Err(error) if !is_server_stopped(&error) => {}
+                    second_result => *result = second_result,
+                }
             }
         }
         let servers = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));

@@ -99,6 +99,25 @@ fn switchover_within_one_health_check_is_not_ambiguous() {
 }
 
 #[test]
+fn primary_that_fails_only_its_second_health_query_still_counts() {
+    let primary = Server::start_followed();
+    let promoted = primary.start_standby();
+    promoted.run_pg_ctl("promote");
+    // The health query calls this function, which succeeds once in each session.
+    primary.run_sql(
+        "CREATE FUNCTION public.pg_postmaster_start_time() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN
+             IF current_setting('test.has_answered', true) = 'on' THEN RAISE out_of_memory; END IF;
+             PERFORM set_config('test.has_answered', 'on', false);
+             RETURN pg_catalog.pg_postmaster_start_time();
+         END $$;
+         ALTER ROLE bulwark SET search_path = public, pg_catalog",
+    );
+    let connection = build_connection(&[primary.get_directory(), promoted.get_directory()]);
+    // The error is AMBIGUOUS, or "two primaries" if the first health check has timed out.
+    Source::open(&connection, FOLLOW).wait_until_refused("so either can be out of date");
+}
+
+#[test]
 fn standby_that_is_promoted_beside_its_primary_is_not_used() {
     let (primary, promoted, _, source) = start_pair();
     promoted.run_pg_ctl("promote");

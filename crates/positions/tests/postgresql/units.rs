@@ -606,6 +606,115 @@ fn branch_beside_an_equal_fallback_has_its_own_means() {
     }
 }
 
+/// Returns a server whose balance is `coalesce(amount, loans.balance)` over `loans` and `join`. The view `united` has
+/// ten cards, whose balances `loans` repeats.
+fn start_fallback_server(amount: &str, join: &str) -> Server {
+    let server = start_united_server(100);
+    let rows = format!(
+        "(SELECT loans.id, loans.borrower, coalesce({amount}, loans.balance) AS balance, loans.payment FROM loans {join}) l"
+    );
+    server.run_sql(&format!(
+        "{ADD_CARDS}; UPDATE loans SET balance = 4000 WHERE id <= 10; ALTER TABLE loans ADD currency int DEFAULT 840;
+         CREATE VIEW united AS SELECT id, balance, 1.0 AS rate, 840 AS currency FROM cards
+             UNION ALL SELECT id, balance, 1.0, currency FROM loans WHERE id > 50;
+         CREATE FUNCTION get_balance(u united) RETURNS numeric IMMUTABLE RETURN u.balance; {}",
+        define_views(&rows)
+    ));
+    server.install_change_log(MEANS).unwrap();
+    server
+}
+
+const CURRENCY_JOIN: &str = "LEFT JOIN united u USING (id, currency)";
+
+#[test]
+fn second_input_of_an_amount_hides_no_wrong_unit() {
+    for amount in [
+        "CASE u.currency WHEN 840 THEN u.balance WHEN 978 THEN u.balance * 2 END",
+        "u.balance * (u.currency = 840)::int",
+        "round(u.balance / u.rate)",
+    ] {
+        let server = start_fallback_server(amount, CURRENCY_JOIN);
+        for mode in [FOLLOW, SNAPSHOTS] {
+            let settings = format!("{mode}{MEANS}");
+            let error = server.check_database(&settings).expect_err(amount);
+            assert_contains(&error, "public.loans#1 may have another unit");
+            let settings = settings + &CARD_MEANS.replace("cards", "loans#1");
+            server.check_database(&settings).expect(amount);
+        }
+    }
+}
+
+#[test]
+fn whole_row_of_a_union_beside_a_fallback_is_refused() {
+    for (amount, join) in [
+        ("(SELECT u FROM united u WHERE id = loans.id).balance", ""),
+        ("get_balance(u)", CURRENCY_JOIN),
+    ] {
+        let server = start_fallback_server(amount, join);
+        for mode in [FOLLOW, SNAPSHOTS] {
+            let settings = format!("{mode}{MEANS}");
+            let error = server.check_database(&settings).expect_err(amount);
+            assert_contains(&error, "a whole row of a UNION");
+            (server.check_database(&(settings + UNCHECKED_BRANCHES))).expect(amount);
+        }
+    }
+}
+
+#[test]
+fn probe_that_merges_the_keys_of_a_subquery_refuses_only_a_wrong_unit() {
+    let server = start_united_server(100);
+    let rows = "(SELECT id, borrower, coalesce((SELECT principal * (36 - number) FROM (TABLE car_schedules UNION ALL TABLE home_schedules) s
+        WHERE loan = id AND number = paid_count), balance) AS balance, payment FROM loans) l";
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD paid_count int DEFAULT 11;
+         CREATE TABLE car_schedules (loan bigint, number int, principal bigint, PRIMARY KEY (loan, number));
+         CREATE TABLE home_schedules (LIKE car_schedules INCLUDING ALL); {}",
+        define_views(rows)
+    ));
+    let source = server.install_and_follow(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "INSERT INTO loans SELECT id, '{APPLICANT}', 400000, 4000 FROM generate_series(101, 110) AS id;
+         INSERT INTO car_schedules SELECT loan, number, 16000 FROM generate_series(101, 110) AS loan, generate_series(1, 36) AS number"
+    ));
+    source.assert_balance(APPLICANT, 4_000_000);
+    for mode in [FOLLOW, SNAPSHOTS] {
+        server.check_database(&format!("{mode}{MEANS}")).unwrap();
+    }
+    server.run_sql(
+        "UPDATE car_schedules SET principal = 160; UPDATE loans SET balance = 4000 WHERE id > 100",
+    );
+    source.assert_refused("public.loans#1 may have another unit");
+    for mode in [FOLLOW, SNAPSHOTS] {
+        let error = (server.check_database(&format!("{mode}{MEANS}"))).unwrap_err();
+        assert_contains(&error, "public.loans#1 may have another unit");
+    }
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: a comparison has hidden a wrong unit")]
+fn wrong_unit_of_an_amount_that_must_equal_another_copy_is_refused() {
+    let join = format!(
+        "LEFT JOIN united u ON u.id = loans.id AND u.balance = (SELECT max(balance) FROM {} o WHERE o.id = loans.id)",
+        "(SELECT id, balance FROM cards UNION ALL SELECT id, balance FROM loans WHERE id > 50)"
+    );
+    let error = (start_fallback_server("u.balance", &join).check_database(MEANS))
+        .expect_err("SOURCE11: a comparison has hidden a wrong unit");
+    assert_contains(&error, "may have another unit");
+}
+
+#[test]
+#[should_panic(expected = "SOURCE11: an altered join key has hidden a wrong unit")]
+fn wrong_unit_beside_an_amount_from_a_join_key_is_refused() {
+    let statements = format!("{ADD_CARDS}; UPDATE loans SET balance = 4000 WHERE id <= 10");
+    let rows = "SELECT loans.id, borrower, coalesce(u.balance, loans.balance) AS balance, payment * coalesce(sign(currency), 1) AS payment
+        FROM loans LEFT JOIN (SELECT id, balance, 840 AS currency FROM cards UNION ALL SELECT id, balance, 840 FROM loans WHERE id > 50) u
+        ON u.id = loans.id AND currency = 840";
+    let error = check_rows(&statements, rows)
+        .expect_err("SOURCE11: an altered join key has hidden a wrong unit");
+    assert_contains(&error, "may have another unit");
+}
+
 #[test]
 #[should_panic(expected = "SOURCE11: a fallback has hidden a wrong unit")]
 fn wrong_unit_of_text_beside_an_equal_fallback_is_refused() {
