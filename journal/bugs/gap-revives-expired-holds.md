@@ -90,6 +90,7 @@ A funding measures the claim's age by the replicas' wall clocks, and adds the st
 | Wrong funding at a sibling without the age, and a needless 503 after slow clocks were corrected | The shard sums the time that its stops have taken from its lead. That replaces the lead in the claim. | `hold_is_funded_after_a_correction_of_clocks_that_were_behind`, and that of the lead above |
 | The same, if the shard stops within 5 s of the step | None: the log then lacks the lead. The tester's script still shows it, and passes with 8 s between the two. | Expected failure |
 | The same while the shard is still down, by a model review | A funding adds the time since the shard's last report. That needs a report with the lead. | `expired_hold_is_not_funded_while_its_leading_shard_is_stopped` |
+| A regression of that, by a further tester: a live hold got 503 after the removal of a shard whose clocks alone had stepped back, since the silence was measured by the heir's wall clocks | The agent continues the retired shard's own ledger time. After its restart it lacks that, and still refuses. The heir's ledger time was rejected: it is behind a shard whose clocks have stepped forward and back, which would fund expired holds. | `live_hold_of_a_retired_shard_is_funded_if_only_that_shards_clocks_have_stepped_back`, `expired_hold_of_a_retired_leading_shard_is_not_funded_after_a_reboot`, and an expected failure for the restart |
 | A hold was late by its request's wait for the ledger | The claim stores that wait | `wait_of_a_request_extends_no_hold` |
 | Older wrong approval: a retired shard's claims ended early by a heir whose clocks had stepped ahead | They go by the heir's deletion time, which subtracts all its gaps | `heir_whose_clocks_have_stepped_ahead_of_the_retired_shards_ends_no_hold_early` |
 | A sibling that was down since before a hold counts it again after a stop, while no other agent runs | None. It is a decline, and the former design's answer to it ended holds early. | Expected failure |

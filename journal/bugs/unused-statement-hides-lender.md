@@ -8,7 +8,10 @@ Found by an independent model tester.
 
 **Fix.** An agent with a book never makes that report, so the shards keep asking the bank. Dating each repeated activation was rejected: a dishonest authority would omit it.
 
-A second tester showed that a sibling without a book still made the report. An agent now asks its siblings first. One that is down cannot object, and the bank's signed statement then stands.
+A second tester showed that a sibling without a book still made the report. An agent now asks its siblings first.
+A third showed that one restart, pause or cut of the agent with the book then sufficed, since no answer counted as no book. Every sibling must now answer that it has none.
 `authority activate --status` refuses such a bank for the fault that the activation would end, so it needs `--force`.
 
-**Tests.** `end_of_holds_is_not_reported_by_an_agent_with_a_book_or_its_sibling`, which the mutation `hold-report-ignores-book` fails, and the tester's script.
+**Tests.** `end_of_holds_is_not_reported_by_an_agent_with_a_book_or_its_sibling`, which the mutation `hold-report-ignores-book` fails, `end_of_holds_is_not_reported_until_every_sibling_has_answered_without_a_book`, which fails without the last fix, and the testers' scripts.
+
+**Cost.** A former lender is asked until all of its agents have run at the same time. An agent that is lost for good must be replaced first.

@@ -229,8 +229,11 @@ impl ClaimStore {
     /// Returns the loan of `claim`, if that is funded or booked.
     pub fn find_loan(&self, claim: &Claim) -> Option<FundedLoan> {
         let funding = claim.get_last_funding()?;
+        // A booked claim with another funding belongs to another hold, which has had the same ID.
         let has_loan = |other: &&Arc<Claim>| {
-            (other.get_last_funding()).is_some_and(|other| other.loan_id == funding.loan_id)
+            other.get_last_funding() == Some(funding)
+                || (claim.get_funding().and(other.get_funding()))
+                    .is_some_and(|other| other.loan_id == funding.loan_id)
         };
         let applicants = (self.list_hold_claims(&claim.hold_id).filter(has_loan))
             .flat_map(|claim| &claim.applicants);

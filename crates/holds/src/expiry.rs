@@ -10,6 +10,7 @@ use bulwark_types::{expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
 use crate::{
     ages::{Ages, ProcessTime},
     claim::Claim,
+    host::Host,
 };
 
 /// The clocks at one instant.
@@ -58,11 +59,8 @@ impl ExpiryClocks {
 
     /// Returns the latest time that any agent can have compared with the `expires_at` of `claim`. That agent may have
     /// measured time that this one lacks, so this follows the replicas' wall clocks, and adds what ledger time has lost.
-    pub fn get_latest_time(
-        &self,
-        claim: &Claim,
-        get_ledger_time: impl Fn(ShardId) -> Option<Timestamp>,
-    ) -> Timestamp {
+    pub fn get_latest_time(&self, claim: &Claim, host: &impl Host) -> Timestamp {
+        let get_ledger_time = |shard| host.get_ledger_time(shard);
         let get_clock = |shard: &ShardId| self.shards.get(shard)?.as_ref();
         let read_wall_clock =
             |shard: &ShardId| Some(get_ledger_time(*shard)?.subtract_ms(get_clock(shard)?.lead_ms));
@@ -71,7 +69,13 @@ impl ExpiryClocks {
             .unwrap_or_default();
         let shard_time = match get_clock(&claim.shard).or(self.retired_shards.get(&claim.shard)) {
             Some(clock) => {
-                let silence_ms = wall_time.get_ms_since(clock.time.subtract_ms(clock.lead_ms));
+                // A retired shard's wall clocks can differ from its heir's, so its own time is preferred.
+                let has_lost_no_time = (host.get_expiry_clock(claim.shard))
+                    .is_some_and(|report| report.lost_ms == clock.lost_ms);
+                let silence_ms = match get_ledger_time(claim.shard).filter(|_| has_lost_no_time) {
+                    Some(ledger_time) => ledger_time.get_ms_since(clock.time),
+                    None => wall_time.get_ms_since(clock.time.subtract_ms(clock.lead_ms)),
+                };
                 let time = clock
                     .get_time_since(claim.get_start_time())
                     .add_ms(silence_ms);

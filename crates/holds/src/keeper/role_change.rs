@@ -1,7 +1,7 @@
 //! Lets the shards stop asking a lender that has become inquiry-only.
 //!
 //! Invariant: the bank reports that it has no holds only once every shard refuses its claims, and no earlier one counts.
-//! It never reports that while one of its running agents has a book, since the bank's statement can be outdated.
+//! It reports that only once each of its agents has answered that it has no book, since the bank's statement can be outdated.
 
 use bulwark_types::wire;
 use futures::future::join_all;
@@ -25,13 +25,14 @@ impl State {
 }
 
 impl HoldKeeper {
-    /// Returns whether this agent or a sibling that answers has a book.
-    async fn has_any_book(&self, host: &impl Host) -> bool {
+    /// Returns whether this agent or a sibling has a book, or a sibling does not answer.
+    async fn may_have_book(&self, host: &impl Host) -> bool {
         let mut calls = Vec::new();
         for index in (0..host.get_agent_count()).filter(|&index| index != self.agent_index) {
             calls.push(host.call_sibling(index, wire::encode(&SiblingMessage::HasBook)));
         }
-        host.has_book() || join_all(calls).await.contains(&Some(wire::encode(&true)))
+        let no_book_answer = Some(wire::encode(&false));
+        host.has_book() || (join_all(calls).await.iter()).any(|answer| *answer != no_book_answer)
     }
 
     async fn report_end_of_holds(&self, host: &impl Host, revision: u64) {
@@ -61,7 +62,7 @@ impl HoldKeeper {
                 .no_holds_revision;
             if let Some(revision) = host.get_inquiry_only_revision()
                 && revision > reported_revision
-                && !self.has_any_book(host).await
+                && !self.may_have_book(host).await
             {
                 self.report_end_of_holds(host, revision).await;
             }

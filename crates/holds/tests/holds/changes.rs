@@ -377,6 +377,58 @@ fn two_booked_loans_whose_holds_had_one_id_both_count_beside_an_earlier_book() {
 }
 
 #[test]
+fn applicant_of_a_former_hold_with_its_id_and_loan_id_ends_no_funded_hold() {
+    run_world(0, 1, 1, async |world| {
+        let process = world.get_process(0);
+        world.loan_holder.set(Some("b-2"));
+        world.book_loan("h-1");
+        for borrower_ids in [&["b-2"], &["b-1"]] {
+            let request = Request {
+                borrower_ids,
+                ..build_request("h-1", 700)
+            };
+            process.run_check(request, Approved).await;
+            process.fund_hold(None, None).await.unwrap();
+            sleep_ms(5000).await;
+        }
+        assert_eq!(process.cast_vote(0, &["b-2"], None).await, Some(vec![]));
+        assert_eq!(process.count_cents(0).await, Some(700));
+        let exported_at = world.get_time();
+        sleep_ms(1000).await;
+        world.loan_holder.set(Some("b-1"));
+        sleep_ms(5000).await;
+        assert_eq!(process.count_cents(0).await, Some(0));
+        // The agent returns to the book from before the transfer of the loan.
+        world.loan_holder.set(Some("b-2"));
+        world.book_as_of.set(Some(exported_at));
+        assert_eq!(process.count_cents(0).await, Some(700));
+    })
+}
+
+#[test]
+fn loan_of_one_applicant_ends_every_claim_of_its_hold() {
+    run_world(0, 1, 1, async |world| {
+        let process = world.get_process(0);
+        world.loan_holder.set(Some("b-2"));
+        for borrower_ids in [&["b-2"], &["b-1"]] {
+            let request = Request {
+                borrower_ids,
+                ..build_request("h-1", 700)
+            };
+            process.run_check(request, Approved).await;
+        }
+        process.fund_hold(None, None).await.unwrap();
+        assert_eq!(process.count_cents(0).await, Some(700));
+        world.book_loan("h-1");
+        let exported_at = world.get_time();
+        assert_eq!(process.count_cents(0).await, Some(0));
+        sleep_ms(5000).await;
+        world.book_as_of.set(Some(exported_at));
+        assert_eq!(process.count_cents(0).await, Some(0));
+    })
+}
+
+#[test]
 fn closure_is_stored_until_a_week_after_every_agent_and_shard_has_it() {
     for is_agent_down in [true, false] {
         run_world(0, 2, 2, async |world| {

@@ -437,3 +437,55 @@ fn expired_hold_is_not_funded_while_its_leading_shard_is_stopped() {
         assert_eq!(result, Err(HoldError::Overdue));
     })
 }
+
+/// Places a hold in shard 0, whose clocks alone have stepped back, and retires that shard.
+async fn retire_leading_shard(world: &Rc<World>) {
+    world.shards.borrow_mut()[0].lead_ms = HOUR_MS;
+    place_hold(world).await;
+    world.retire_shard(0, 1);
+    sleep_ms(5000).await;
+}
+
+#[test]
+fn live_hold_of_a_retired_shard_is_funded_if_only_that_shards_clocks_have_stepped_back() {
+    run_world(0, 1, 2, async |world| {
+        retire_leading_shard(world).await;
+        assert_eq!(world.get_process(0).fund_hold(None, None).await, Ok(700));
+    })
+}
+
+#[test]
+#[should_panic(expected = "HOLD7: a live hold cannot be funded")]
+fn live_hold_of_a_removed_leading_shard_is_funded_after_a_restart_of_its_agent() {
+    run_world(0, 1, 2, async |world| {
+        retire_leading_shard(world).await;
+        world.unknown_clock.set(Some((0, ShardId(0))));
+        world.restart_agent(0);
+        let result = world.get_process(0).fund_hold(None, None).await;
+        assert_ne!(
+            result,
+            Err(HoldError::Overdue),
+            "HOLD7: a live hold cannot be funded"
+        );
+        assert_eq!(result, Ok(700));
+    })
+}
+
+#[test]
+fn expired_hold_of_a_retired_leading_shard_is_not_funded_after_a_reboot() {
+    for unknown_clock in [None, Some((0, ShardId(0)))] {
+        run_world(0, 1, 2, async |world| {
+            world.clock_lead_ms.set(HOUR_MS);
+            place_hold(world).await;
+            stop_shard(world);
+            world.retire_shard(0, 1);
+            sleep_ms(5000).await;
+            world.crash_agent(0);
+            sleep_ms(TTL_MS).await;
+            world.unknown_clock.set(unknown_clock);
+            world.restart_agent(0);
+            let result = world.get_process(0).fund_hold(None, None).await;
+            assert_eq!(result, Err(HoldError::Overdue));
+        })
+    }
+}

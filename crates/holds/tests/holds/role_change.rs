@@ -72,3 +72,18 @@ fn end_of_holds_is_not_reported_by_an_agent_with_a_book_or_its_sibling() {
         })
     }
 }
+
+#[test]
+fn end_of_holds_is_not_reported_until_every_sibling_has_answered_without_a_book() {
+    run_world(0, 2, 2, async |world| {
+        world.book_agent.set(Some(0));
+        world.inquiry_only_revision.set(Some(REVISION));
+        world.crash_agent(0);
+        sleep_ms(10_000).await;
+        assert_eq!(list_reported_revisions(world), [0; 2]);
+        world.book_agent.set(None);
+        world.restart_agent(0);
+        sleep_ms(5000).await;
+        assert_eq!(list_reported_revisions(world), [REVISION; 2]);
+    })
+}

@@ -57,6 +57,8 @@ pub struct TestShard {
     /// The ledger time that agents have read last, while it is stopped.
     pub stopped_at: Option<Timestamp>,
     pub lost_ms: u64,
+    /// By how much only this shard's clocks have stepped back.
+    pub lead_ms: u64,
 }
 
 #[derive(Default)]
@@ -96,6 +98,8 @@ pub struct World {
     pub blocked_calls: RefCell<BTreeSet<(u8, Node)>>,
     /// The time of each loan's booking.
     pub booked_loans: RefCell<BTreeMap<String, Timestamp>>,
+    /// The only holder of every loan. `None` matches any borrower.
+    pub loan_holder: Cell<Option<&'static str>>,
     /// `None` while the agents follow a current book.
     pub book_as_of: Cell<Option<Timestamp>>,
     pub book_origin: Cell<BookOrigin>,
@@ -137,6 +141,7 @@ pub fn run_world<T>(
             cut_links: Default::default(),
             blocked_calls: Default::default(),
             booked_loans: Default::default(),
+            loan_holder: None.into(),
             book_as_of: None.into(),
             book_origin: Default::default(),
             has_long_delays: false.into(),
@@ -269,8 +274,10 @@ impl World {
 
     pub fn read_book<'a>(&self, loans: impl IntoIterator<Item = &'a FundedLoan>) -> BookedLoans {
         let as_of = self.book_as_of.get();
-        let is_booked = |FundedLoan { funding, .. }: &FundedLoan| {
-            self.has_loan(&funding.loan_id) && as_of.is_none_or(|as_of| as_of >= funding.funded_at)
+        let is_booked = |loan: &FundedLoan| {
+            self.has_loan(&loan.funding.loan_id)
+                && as_of.is_none_or(|as_of| as_of >= loan.funding.funded_at)
+                && (self.loan_holder.get()).is_none_or(|id| loan.borrower_ids.contains(&id.into()))
         };
         BookedLoans {
             is_booked: loans.into_iter().map(is_booked).collect(),
@@ -570,7 +577,7 @@ impl Host for Process {
         let shard = &world.shards.borrow()[usize::from(shard.0)];
         Some(ExpiryClock {
             time: shard.stopped_at.unwrap_or(time),
-            lead_ms: world.clock_lead_ms.get(),
+            lead_ms: world.clock_lead_ms.get() + shard.lead_ms,
             lost_ms: shard.lost_ms,
             gaps: Vec::from_iter(
                 world
