@@ -60,3 +60,15 @@ The first two fail without the fix. The tester's script passes in all its modes.
 
 **Still open.** An agent knows no template that was replaced before its first start with this release, so it cannot derive that key: `fence_of_release_28eb9ef9_covers_the_borrower_after_an_unrecorded_template` is expected to fail.
 That was shown at the journal's interface, not on processes, and no fix was built. By reading, the fence is also void if the borrower's former key text is another borrower's under the new schemes.
+
+## That fix missed a change of padding
+
+**Symptom.** An independent model tester replaced `9{9}` by `#{1,9}` after the upgrade, and `000000012` got a fourth verdict of three. After `b-9{6}` became `c-#{1,9}`, the whole budget that 28eb9ef9 had counted was not read either.
+
+**Cause.** The keys under the first schemes came from the present field text, `12`, which `9{9}` does not match.
+
+**Fix.** The first number gets as many leading zeros as each former template needs.
+
+**Tests.** `key_under_a_template_with_other_padding_is_listed` and `reduced_key_of_release_28eb9ef9_is_read_after_a_change_of_literals_and_padding` fail without the fix. The tester's scripts pass for both changes. No further tester has tried this fix.
+
+**Still open.** By reading, a change of padding in a later number than the first is not followed.

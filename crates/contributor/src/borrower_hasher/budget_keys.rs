@@ -54,7 +54,7 @@ impl BorrowerHasher {
         let mut declared_spellings = (first_format
             .and_then(|first| first.get_changed_schemes(schemes)))
         .map_or(Vec::new(), |first| {
-            first.list_key_texts(borrower_id.as_field_text())
+            first.list_padded_key_texts(borrower_id.as_field_text())
         });
         let replaced_keys = (declared_spellings.iter())
             .filter(|text| !schemes.is_key_text(text))
@@ -197,6 +197,55 @@ mod tests {
             let former_key = build_bucket_key(BankId(0), hasher.derive_digest("b-12"));
             assert_eq!(keys.replaced_keys.contains(&former_key), is_listed);
         }
+    }
+
+    /// Returns the keys of `id` under `template` at an agent that first ran with `first_template`, and the key of
+    /// `former_text`.
+    fn derive_keys_after_change(
+        [first_template, template]: [&str; 2],
+        id: &str,
+        former_text: &str,
+    ) -> (BudgetKeys, bulwark_journal::BucketKey) {
+        let hasher = BorrowerHasher {
+            key: RootSecret::generate(&mut ChaCha20Rng::seed_from_u64(0)).derive_prf_key("test"),
+            schemes: IdSchemes::from_templates(&[template]).unwrap(),
+            format_hash: None,
+        };
+        let first = FormerFormat::Schemes(IdSchemes::from_templates(&[first_template]).unwrap());
+        let id = hasher.schemes.parse_request(id).unwrap();
+        (
+            hasher.derive_budget_keys(BankId(0), &id, None, Some(&first)),
+            build_bucket_key(BankId(0), hasher.derive_digest(former_text)),
+        )
+    }
+
+    #[test]
+    fn key_under_a_template_with_other_padding_is_listed() {
+        for (templates, id, former_text) in [
+            (["9{9}", "#{1,9}"], "000000012", "000000012"),
+            (["b-9{6}", "b-#{1,9}"], "b-12", "b-000012"),
+            (["b-#{1,9}", "b-9{6}"], "b-000012", "b-12"),
+        ] {
+            let (keys, former_key) = derive_keys_after_change(templates, id, former_text);
+            assert!(keys.replaced_keys == [former_key], "{former_text}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the budget that 28eb9ef9 has counted is not read")]
+    fn reduced_key_of_release_28eb9ef9_is_read_if_the_first_start_follows_a_change_of_literals() {
+        // Release 28eb9ef9 has counted the borrower under `b-#{1,9}`.
+        let (keys, former_key) = derive_keys_after_change(["c-#{1,9}"; 2], "c-12", "b12");
+        assert!(
+            keys.former_reduced_keys.contains(&former_key),
+            "the budget that 28eb9ef9 has counted is not read"
+        );
+    }
+
+    #[test]
+    fn reduced_key_of_release_28eb9ef9_is_read_after_a_change_of_literals_and_padding() {
+        let (keys, former_key) = derive_keys_after_change(["b-9{6}", "c-#{1,9}"], "c-12", "b12");
+        assert!(keys.former_reduced_keys.contains(&former_key));
     }
 
     #[test]

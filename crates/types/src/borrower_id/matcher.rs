@@ -231,25 +231,47 @@ impl Matcher {
         fields.as_str().to_owned()
     }
 
+    /// Returns the key text of `fields` between the literals of `mask`, which is of its scheme's first template.
+    fn add_literals(&self, mask: &Mask, fields: &str) -> Option<String> {
+        let (mut characters, mut digit_counts) = (fields.chars(), mask.digit_counts.iter());
+        let mut text = String::new();
+        for element in &self.schemes[mask.scheme_index].templates[0].1.0 {
+            match element {
+                Element::Literal(literal) => text.push(*literal),
+                Element::Field(_) => text.push(characters.next()?),
+                Element::OptionalDigits { .. } => (0..*digit_counts.next()?)
+                    .try_for_each(|_| characters.next().map(|digit| text.push(digit)))?,
+            }
+        }
+        let mut key_text = IdText::new();
+        (characters.next().is_none() && self.match_text(&text, &mut key_text).is_ok())
+            .then(|| key_text.as_str().to_owned())
+    }
+
     /// Lists the key texts that are `fields` without their literals. Each scheme has at most one for each mask.
     pub fn list_key_texts(&self, fields: &str) -> Vec<String> {
-        let add_literals = |mask: &Mask| {
-            let (mut characters, mut digit_counts) = (fields.chars(), mask.digit_counts.iter());
-            let mut text = String::new();
-            for element in &self.schemes[mask.scheme_index].templates[0].1.0 {
-                match element {
-                    Element::Literal(literal) => text.push(*literal),
-                    Element::Field(_) => text.push(characters.next()?),
-                    Element::OptionalDigits { .. } => (0..*digit_counts.next()?)
-                        .try_for_each(|_| characters.next().map(|digit| text.push(digit)))?,
-                }
-            }
-            let mut key_text = IdText::new();
-            (characters.next().is_none() && self.match_text(&text, &mut key_text).is_ok())
-                .then(|| key_text.as_str().to_owned())
+        let masks = (self.masks.iter().flatten()).filter(|mask| mask.template_index == 0);
+        (masks.filter_map(|mask| self.add_literals(mask, fields)))
+            .unique()
+            .collect()
+    }
+
+    /// Like [`Self::list_key_texts`], with as many leading zeros in the first number of `fields` as each mask needs.
+    pub fn list_padded_key_texts(&self, fields: &str) -> Vec<String> {
+        let Some(offset) = fields.find(|character: char| character.is_ascii_digit()) else {
+            return self.list_key_texts(fields);
+        };
+        let (prefix, number) = (&fields[..offset], fields[offset..].trim_start_matches('0'));
+        let pad_fields = |mask: &Mask| {
+            let elements = self.schemes[mask.scheme_index].fields.0.iter();
+            let field_count = (elements.filter(|element| matches!(element, Element::Field(_))))
+                .count()
+                + mask.digit_counts.iter().sum::<usize>();
+            let width = field_count.checked_sub(prefix.chars().count())?;
+            self.add_literals(mask, &format!("{prefix}{number:0>width$}"))
         };
         let masks = (self.masks.iter().flatten()).filter(|mask| mask.template_index == 0);
-        masks.filter_map(add_literals).unique().collect()
+        masks.filter_map(pad_fields).unique().collect()
     }
 
     /// Lists the spelling of `text` in each template of its scheme, in lowercase, from the key text. Then

@@ -239,6 +239,12 @@ impl IdSchemes {
         texts.into_iter().flatten().map(Zeroizing::new).collect()
     }
 
+    /// Like [`Self::list_key_texts`], with any count of leading zeros in the first number of `field_text`.
+    pub fn list_padded_key_texts(&self, field_text: &str) -> Vec<Zeroizing<String>> {
+        let texts = (self.get_matcher()).map(|matcher| matcher.list_padded_key_texts(field_text));
+        texts.into_iter().flatten().map(Zeroizing::new).collect()
+    }
+
     /// Lists the matching texts that are the lowercase `reduced_key` with punctuation, and with zeros
     /// before its first digit.
     pub fn list_expansions(&self, reduced_key: &str) -> Vec<Zeroizing<String>> {
