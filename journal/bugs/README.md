@@ -89,6 +89,8 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A rebuild of the budget store restored or lost budget, and blocked the agent](budget-rebuild-miscounts.md)
 - [LEAK20: replacing a damaged budget store restores every budget](budget-store-deletion-restores-budgets.md)
 - [A changed budget key voided a fence](changed-budget-key-voids-fence.md)
+- [A change of literals restores the budgets of 28eb9ef9 at a new agent](former-budget-lost-after-template-change.md)
+- [One down agent failed all checks after an added shard and a recovery](added-shard-hides-fence.md)
 - [An idempotency conflict costs a unit of query budget](conflict-costs-query-budget.md)
 - [A request that got 422 was charged later](conflict-is-charged-later.md)
 - [BUDGET12: a refused check keeps its unit beside a conflicting request](conflicting-request-keeps-unit.md)

@@ -365,9 +365,10 @@ impl Siblings {
     }
 
     /// Returns whether, in every shard that has answered, the sibling with `index` has fenced this agent for
-    /// keys that `is_selected` accepts.
+    /// keys that `is_selected` accepts. A shard without that sibling's row grants nothing, so it does not count.
     fn has_fenced(&self, index: u8, is_selected: impl Fn(&KeyFilter) -> bool) -> bool {
         let filters = (self.list_registers())
+            .filter(|register| register.rows.contains_key(&index))
             .map(|register| get_fenced_keys(register, index, self.agent_index));
         filters.map(|keys| keys.is_some_and(&is_selected)).min() == Some(true)
     }

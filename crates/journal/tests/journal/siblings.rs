@@ -226,6 +226,26 @@ fn restore_of_a_shard_keeps_the_fence_that_its_backup_lacks() {
 }
 
 #[test]
+fn fence_of_a_restored_shard_is_an_outage_if_the_added_shard_has_no_row_of_the_sibling() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[1].journal = None;
+    bank.registers.push(SiblingRegister::default());
+    bank.running_shard_count = 2;
+    bank.install_topology(0);
+    bank.settle();
+    bank.registers[0].assume_lost_fences(7);
+    bank.settle();
+    // An outage lets consortium-wide checks go ahead, and a charge that awaits a detachment would fail them.
+    let denial = bank.agents[0].charge_query(build_query(1, 1)).err();
+    assert_eq!(denial, Some(Denial::CatchingUp));
+    assert!(bank.agents[0].get_journal().describe_fault().is_some());
+    bank.restart_agent(1);
+    bank.settle();
+    assert_eq!(bank.agents[0].get_journal().describe_fault(), None);
+    assert_eq!(bank.exhaust_budget(0, 1), 3);
+}
+
+#[test]
 fn fixed_shares_apply_while_a_shard_is_down_too_or_both_agents_answer() {
     for running_shard_count in [1, 2] {
         let mut bank = TestBank::start(2, 2, 3);
