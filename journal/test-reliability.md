@@ -70,3 +70,10 @@ error, and "Address already in use". `scripts/test` now keeps 1,000 characters f
 | `parts_of_a_running_cluster_merge_into_one_report`, and the client's PostgreSQL and PgBouncer servers | An ephemeral port was released before its server bound it, and during restarts | A bound socket that never listens keeps it |
 
 Only the first row was seen to fail. No assertion, limit or workload changed. All 22 tests of `released` pass while every fixture's ports are held.
+
+These failed once each in 12 runs of the short Rust tests, with 8 tests at a time on 3 cores:
+
+| Test | Cause | Change |
+|---|---|---|
+| `concurrent_renames_fail_no_lookup` | [A lost inotify event](bugs/renewed-watch-loses-events.md), in the product | `IN_MASK_ADD` |
+| `a_group_stays_available_while_its_report_waits_for_the_disks` | The test deadlocked. It stalled all disks until its first request as a bank was answered, and that request waits for the commit of the cluster record if no maintenance task has logged it yet. | It sends one request before the stall. With 48 runs at a time on 8 cores, 5 of 1,200 blocked before, and 0 of 3,000 after. |

@@ -341,6 +341,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [`book switch` replaced a book with an older one](switch-installs-older-book.md)
 - [A power failure brought back the former book](switch-lost-in-power-failure.md)
 - [`book switch` renamed a file that nobody had validated](switch-renames-unchecked-file.md)
+- [Renewing the watch of a CSV book lost events](renewed-watch-loses-events.md)
 - [`book switch` waited for a file that the agent could not open](switch-waits-for-unreadable-book.md)
 - [An unfinished book behind a new symbolic link counted as finished](symlink-event-finishes-book.md)
 - [A join of two text columns was refused](text-id-join-refused.md)

@@ -134,6 +134,8 @@ async fn a_lease_expires_although_every_commit_is_slow() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_group_stays_available_while_its_report_waits_for_the_disks() {
     let client = Client::create().await;
+    // A bank's first request can wait for the commit of the cluster record, which a stall would block.
+    client.get_directory().await;
     // The retries allow for a busy machine, on which the first offer can expire before the second report.
     for _ in 0..5 {
         client.send_report(Vec::new()).await;

@@ -68,7 +68,9 @@ impl WriteWatch {
     /// Follows a symbolic link or a directory that was replaced.
     fn renew_watches(&mut self) {
         let Some(inotify) = &self.inotify else { return };
-        let events = WatchFlags::CREATE
+        // Without `MASK_ADD`, the kernel clears an existing watch's mask first, and drops the events of that instant.
+        let events = WatchFlags::MASK_ADD
+            | WatchFlags::CREATE
             | WatchFlags::MODIFY
             | WatchFlags::CLOSE_WRITE
             | WatchFlags::MOVED_TO
@@ -159,5 +161,33 @@ impl WriteWatch {
             }
         }
         last_event
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, thread};
+
+    use super::*;
+
+    #[test]
+    fn renewing_a_watch_loses_no_event() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["first", "second"].map(|name| directory.path().join(name));
+        fs::write(&paths[0], "").unwrap();
+        let mut watch = WriteWatch::new(&paths[0]);
+        let inotify = watch.clone_inotify().unwrap();
+        let is_event_lost = |index: &usize| {
+            fs::rename(&paths[index % 2], &paths[1 - index % 2]).unwrap();
+            rustix::io::read(&inotify, &mut [0u8; 256]).is_err()
+        };
+        let lost_count = thread::scope(|scope| {
+            let writer = scope.spawn(|| (0..200_000).filter(is_event_lost).count());
+            while !writer.is_finished() {
+                watch.renew_watches();
+            }
+            writer.join().unwrap()
+        });
+        assert_eq!(lost_count, 0);
     }
 }
