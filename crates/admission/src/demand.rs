@@ -39,6 +39,13 @@ pub struct RowDemand {
     pub class: RowClass,
 }
 
+impl RowDemand {
+    /// Returns whether the row has waited. Only then can a later row of its bank have more time left.
+    pub(crate) fn has_waited(&self, now: Timestamp) -> bool {
+        now >= self.received_at.add_ms(REVIEW_MS)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct QueuedRow<K> {
     pub key: K,
@@ -46,6 +53,8 @@ pub struct QueuedRow<K> {
     pub queued_at: Timestamp,
     /// Set if the row has been collected, and only needs a lease.
     pub batch: Option<Batch>,
+    /// Whether its bank is within its share. The queue sets it when it lists the row.
+    pub is_within_share: bool,
 }
 
 impl<K> QueuedRow<K> {

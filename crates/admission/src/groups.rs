@@ -45,9 +45,12 @@ pub struct GroupLoad {
     pub lease_ms: f64,
     /// The same from the start of its collection. It has a wider margin, since a discarded row wastes its banks' work.
     pub required_ms: f64,
-    /// The time of the slowest flight, unless the load is steady. Under overload it has a margin, since such a shard
-    /// always has rows with that much left.
+    /// The time of the slowest flight, unless the load is steady. It has a margin if some queued rows must be refused,
+    /// since such a shard always has rows with that much left.
     pub overload_ms: f64,
+    /// The same for a bank that exceeds its share, which has later rows with more time. A window of less than one batch
+    /// can end in a single flight, so its rate is one sample and its margin is a whole flight.
+    pub excess_ms: f64,
     /// The same for the slowest lease. Batches that are ready together delay each other.
     pub overload_lease_ms: f64,
 }
@@ -56,14 +59,16 @@ impl GroupLoad {
     /// Returns the time that `row` needs from the start of its collection. A row that has not waited cannot have more
     /// left than its timeout gives it, so only the others need the time of the slowest flight.
     pub fn compute_required_ms<K>(&self, row: &QueuedRow<K>, now: Timestamp) -> f64 {
-        let has_waited = now >= row.demand.received_at.add_ms(REVIEW_MS);
-        (self.required_ms).max(f64::from(has_waited) * self.overload_ms)
+        let slowest_ms = match row.is_within_share {
+            true => self.overload_ms,
+            false => self.excess_ms,
+        };
+        (self.required_ms).max(f64::from(row.demand.has_waited(now)) * slowest_ms)
     }
 
     /// Returns the time that a row of `demand` needs from its lease, by the same rule.
     pub fn compute_lease_ms(&self, demand: &RowDemand, now: Timestamp) -> f64 {
-        let has_waited = now >= demand.received_at.add_ms(REVIEW_MS);
-        (self.lease_ms).max(f64::from(has_waited) * self.overload_lease_ms)
+        (self.lease_ms).max(f64::from(demand.has_waited(now)) * self.overload_lease_ms)
     }
 
     /// Returns the used fraction of the full stock.
@@ -99,6 +104,7 @@ impl ShardLoad {
         measurements: &Measurements,
         collecting: Amount,
         is_overloaded: bool,
+        has_excess: bool,
         now: Timestamp,
     ) -> Self {
         let (window, collection) = (&measurements.window, &measurements.collection);
@@ -127,6 +133,12 @@ impl ShardLoad {
             (false, false) => 0.5,
         };
         let base_ms = (conditions.base_ms - QUEUE_RANGE_MS.end).max(0.0);
+        let is_small_window = window.proven_rate * target_ms
+            < (MAX_ROW_COUNT as u64 * measurements.row_block_count) as f64;
+        let excess_factor = match is_small_window {
+            true => GROWTH_FACTOR,
+            false => MARGIN_FACTOR,
+        };
         let build_group = |&supply: &GroupSupply| {
             let rate = supply.rate.compute_service_rate(now);
             let compute_work_ms =
@@ -151,8 +163,11 @@ impl ShardLoad {
             // The results' commit is followed by one that certifies them.
             let unsteady_ms =
                 (flight_ms + all_margin_ms).max(slowest_ms + conditions.disk_ms / MARGIN_FACTOR);
-            let overload_ms =
-                MARGIN_FACTOR * slowest_ms.max(batch_ms) - (MARGIN_FACTOR - 1.0) * base_ms;
+            let compute_overload_ms = |factor: f64| {
+                let overload_ms = factor * slowest_ms.max(batch_ms) - (factor - 1.0) * base_ms;
+                (f64::from(is_overloaded || has_excess) * overload_ms)
+                    .max(f64::from(!conditions.is_steady) * unsteady_ms)
+            };
             let initial_row_count = INITIAL_PRODUCTION_MS.max(0.5 * (path_ms - QUEUE_RANGE_MS.end))
                 * supply.production_blocks_per_second as f64
                 / (1000 * measurements.row_block_count.max(1)) as f64;
@@ -172,8 +187,8 @@ impl ShardLoad {
                 required_ms: flight_ms + NEW_ROW_MARGIN_FRACTION * all_margin_ms,
                 overload_lease_ms: f64::from(is_overloaded)
                     * (evaluation.get_peak_ms(now) + commit.get_peak_ms(now)).min(target_ms),
-                overload_ms: (f64::from(is_overloaded) * overload_ms)
-                    .max(f64::from(!conditions.is_steady) * unsteady_ms),
+                overload_ms: compute_overload_ms(MARGIN_FACTOR),
+                excess_ms: compute_overload_ms(excess_factor),
             }
         };
         let groups = Vec::from_iter(supplies.iter().map(build_group));
@@ -226,8 +241,8 @@ impl ShardLoad {
             && (class != RowClass::Background || has_spare_capacity())
     }
 
-    /// Returns whether a group can start the lease of a batch. Only a batch that was suspended, or whose group has
-    /// since become slower, finds it full.
+    /// Returns whether a group can lease a further row. Only a row that was suspended or started beyond the limits, or
+    /// whose group has since become slower, finds it full.
     pub fn can_start_lease(&self, group_index: usize) -> bool {
         self.measure_usage(group_index, Amount::default()) < GROWTH_FACTOR
     }

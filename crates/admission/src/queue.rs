@@ -66,11 +66,13 @@ impl<K: Copy + Ord> Flow<K> {
     }
 
     /// Iterates over the indexes of the rows that can be next: the first `count`, and as many of the first with the time
-    /// that `ranking` requires. So rows without that time block no later one until they are refused.
+    /// that `ranking` requires or without a wait. So rows without that time block no later one until they are refused.
     fn list_next_indexes(&self, count: usize, ranking: Ranking) -> impl Iterator<Item = usize> {
         let min_cutoff = ranking.now.add_ms(ranking.required_ms as u64);
         let length = self.rows.len();
-        let index = (self.rows).partition_point(|row| row.demand.cutoff <= min_cutoff);
+        let index = (self.rows).partition_point(|row| {
+            row.demand.cutoff <= min_cutoff && row.demand.has_waited(ranking.now)
+        });
         let later_indexes = index.max(count)..length;
         (0..length.min(count)).chain(later_indexes.take(count * usize::from(index > 0)))
     }
@@ -78,6 +80,13 @@ impl<K: Copy + Ord> Flow<K> {
     /// Returns whether its bank offers no more than about an equal share of what is served.
     fn is_within_share(&self) -> bool {
         self.demand_shares < SMALL_BANK_SHARES
+    }
+
+    fn get_row(&self, index: usize) -> QueuedRow<K> {
+        QueuedRow {
+            is_within_share: self.is_within_share(),
+            ..self.rows[index]
+        }
     }
 
     fn get_first_cutoff(&self) -> Timestamp {
@@ -207,7 +216,7 @@ impl<K: Copy + Default + Ord> FairQueue<K> {
 
     pub fn get_row(&self, key: K, demand: &RowDemand) -> Option<QueuedRow<K>> {
         let flow = self.flows.get(&get_flow_id(demand))?;
-        Some(flow.rows[flow.find_index(key, demand).ok()?])
+        Some(flow.get_row(flow.find_index(key, demand).ok()?))
     }
 
     pub fn count_rows(&self) -> usize {
@@ -216,6 +225,15 @@ impl<K: Copy + Default + Ord> FairQueue<K> {
 
     pub fn count_blocks(&self) -> u64 {
         (self.flows.values().map(|flow| flow.queued_block_count)).sum()
+    }
+
+    /// Returns whether some rows must be refused, since the last cut-off comes before `rate` has served all blocks.
+    pub fn has_excess(&self, rate: f64, now: Timestamp) -> bool {
+        let last_rows = self.flows.values().filter_map(|flow| flow.rows.back());
+        let remaining_ms = last_rows
+            .map(|row| row.demand.cutoff.get_ms_since(now))
+            .max();
+        self.count_blocks() as f64 > rate * remaining_ms.unwrap_or(0) as f64
     }
 
     /// Returns the blocks per millisecond that the agents receive. Rows that an outage has held back do not raise it.
@@ -238,7 +256,7 @@ impl<K: Copy + Default + Ord> FairQueue<K> {
         flows.sort_by_cached_key(|(id, flow)| self.ranking.rank_flow(id, flow));
         let rows = flows.into_iter().flat_map(|((_, bank), flow)| {
             flow.list_next_indexes(bank.map_or(flow.rows.len(), |_| 1), self.ranking)
-                .map(|index| flow.rows[index])
+                .map(|index| flow.get_row(index))
         });
         rows.collect()
     }
@@ -262,7 +280,7 @@ impl<K: Copy + Default + Ord> FairQueue<K> {
             let (id, flow) = &mut flows[flow_index];
             let scanned_count = id.1.map_or(flow.rows.len(), |_| MAX_ROW_COUNT);
             let index = (flow.list_next_indexes(scanned_count, self.ranking))
-                .find(|&index| is_eligible(&flow.rows[index]));
+                .find(|&index| is_eligible(&flow.get_row(index)));
             let row = (index.filter(|&index| try_add(&flow.rows[index].demand)))
                 .and_then(|index| flow.remove_at(index));
             if let Some(row) = row {

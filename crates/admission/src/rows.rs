@@ -78,6 +78,7 @@ impl<K: Copy + Default + Ord> PendingRows<K> {
                     demand,
                     queued_at,
                     batch,
+                    is_within_share: false,
                 })
             }
             Stage::Ready(..) => _ = self.ready_keys.insert(rank_ready_row(key, &demand)),

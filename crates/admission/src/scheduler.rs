@@ -250,13 +250,22 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
         self.next_timeout = None;
         (self.measurements).update_window(groups, self.is_load_steady(), now);
         let (collecting, is_overloaded) = (self.rows.collecting, self.is_overloaded(now));
-        let load = &mut ShardLoad::new(groups, &self.measurements, collecting, is_overloaded, now);
+        let window = &self.measurements.window;
+        let has_excess = (self.rows.queue).has_excess(window.rate.max(window.proven_rate), now);
+        let load = &mut ShardLoad::new(
+            groups,
+            &self.measurements,
+            collecting,
+            is_overloaded,
+            has_excess,
+            now,
+        );
         self.lease_ready_rows(load);
         for (index, supply) in groups.iter().enumerate() {
             load.add_rows(index, self.rows.get_reservation(supply.group));
         }
         load.max_background_block_count = self.compute_background_limit();
-        let required_ms = load.find_minimum(|group| group.required_ms.max(group.overload_ms));
+        let required_ms = load.find_minimum(|group| group.required_ms.max(group.excess_ms));
         self.rows.queue.ranking.required_ms = required_ms;
         match now < self.attempt_time {
             true => self.request_poll(self.attempt_time),
@@ -325,7 +334,7 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
         }
     }
 
-    /// Leases each batch whole, unless the stock is short. The rows of a group that cannot take them at all are
+    /// Leases each batch whole, unless the stock or the room is short. The rows of a group that cannot take them at all are
     /// proposed, so that the ledger's refusal moves them to another batch.
     fn lease_ready_rows(&mut self, load: &mut ShardLoad) {
         let (mut leases, mut late_keys) = (BTreeMap::<Batch, Vec<K>>::new(), Vec::new());
@@ -345,8 +354,7 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
                     late_keys.push(key);
                     continue;
                 }
-                let has_room = leases.contains_key(&batch)
-                    || (!full_groups.contains(&index) && load.can_start_lease(index));
+                let has_room = !full_groups.contains(&index) && load.can_start_lease(index);
                 if !has_room || group.free_block_count < demand.block_count {
                     full_groups.insert(index);
                     poll_times.push(self.now.add_ms(REVIEW_INTERVAL_MS));

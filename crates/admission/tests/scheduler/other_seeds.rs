@@ -1,4 +1,4 @@
-//! Open bugs that the default seed does not show, each with a seed that does.
+//! Bugs that the default seed does not show, each with a seed that does.
 
 use crate::{
     model::{Fault, run_scenario},
@@ -12,11 +12,9 @@ fn require_deadlines(name: &str, scenario: &Scenario) {
     Requirements::default().require_at_most(format!("{name}: percent late"), percent, 1.0);
 }
 
-#[test]
-#[should_panic(expected = "only known misses")]
-fn admitted_jobs_survive_a_loss_of_capacity_with_any_seed() {
+fn check_loss_of_capacity(seed: u64) {
     let scenario = Scenario {
-        seed: 303,
+        seed,
         bottleneck: Bottleneck::LeaderLink,
         loads: vec![Load {
             period_ms: 0..15_000,
@@ -25,11 +23,22 @@ fn admitted_jobs_survive_a_loss_of_capacity_with_any_seed() {
         fault: Some((5000, Fault::Slowdown(5.0))),
         ..build_peak_scenario(5)
     };
-    require_deadlines("seed 303, loss of capacity", &scenario);
+    require_deadlines(&format!("seed {seed}, loss of capacity"), &scenario);
+}
+
+/// With this seed, a whole batch is ready for a group that has become slower.
+#[test]
+fn ready_batch_is_leased_only_within_the_room_of_its_group() {
+    check_loss_of_capacity(303);
 }
 
 #[test]
 #[should_panic(expected = "only known misses")]
+fn admitted_jobs_survive_a_loss_of_capacity_with_any_seed() {
+    check_loss_of_capacity(314);
+}
+
+#[test]
 fn shard_with_a_very_low_capacity_finishes_its_admitted_jobs_with_any_seed() {
     let scenario = Scenario {
         seed: 310,

@@ -87,3 +87,41 @@ fn lost_packet_refuses_nothing_on_a_cold_shard() {
     let later_jobs = jobs.iter().filter(|job| job.arrival_ms >= 4000);
     requirements.require_all_on_time("cold, lost packet, later", later_jobs);
 }
+
+/// The margin of a row that has waited exceeds the whole timeout, so only a new row can start.
+#[test]
+fn refusals_on_a_long_round_trip_end_with_their_backlog() {
+    for round_trip_ms in [240, 270] {
+        let jobs = run_scenario(&Scenario {
+            group_count: 1,
+            capacity: 150.0,
+            loads: vec![build_bank_load(0, 50.0, 3000, 0..2 * DURATION_MS)],
+            ..build_peak_scenario(round_trip_ms)
+        });
+        require_on_time(jobs.iter().filter(|job| job.arrival_ms > DURATION_MS));
+    }
+}
+
+/// The rate halves before the first refusal, as when the generation starts on a saturated host.
+#[test]
+fn cold_saturated_shard_finishes_its_admitted_jobs() {
+    for seed in 1..=20 {
+        let summary = summarize_jobs(
+            run_scenario(&Scenario {
+                seed,
+                group_count: 2,
+                capacity: 35.0,
+                jitter_ms: 30.0,
+                loads: vec![Load {
+                    period_ms: 0..10_000,
+                    ..build_load(250.0, 3000)
+                }],
+                fault: Some((1500, Fault::Slowdown(2.0))),
+                ..build_peak_scenario(20)
+            })
+            .iter(),
+        );
+        assert!(summary.on_time_count > 100, "seed {seed}: {summary:?}");
+        assert_eq!(summary.late_count, 0, "seed {seed}");
+    }
+}
