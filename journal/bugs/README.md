@@ -91,6 +91,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 - [A changed budget key voided a fence](changed-budget-key-voids-fence.md)
 - [A change of literals restores the budgets of 28eb9ef9 at a new agent](former-budget-lost-after-template-change.md)
 - [One down agent failed all checks after an added shard and a recovery](added-shard-hides-fence.md)
+- [A restore from before an added agent voided the fences against it](restore-drops-fence-of-added-agent.md)
 - [An idempotency conflict costs a unit of query budget](conflict-costs-query-budget.md)
 - [A request that got 422 was charged later](conflict-is-charged-later.md)
 - [BUDGET12: a refused check keeps its unit beside a conflicting request](conflicting-request-keeps-unit.md)

@@ -364,11 +364,26 @@ impl Siblings {
         }
     }
 
+    /// Returns whether `register` lacks both this agent's row and a fence against it that another shard has, as a
+    /// backup from before this agent does. A recovery saturates the fences that it assumes, so those do not count.
+    fn may_have_lost_fence(&self, register: &SiblingRegister) -> bool {
+        let has_lost_fence = |&index: &u8| {
+            get_mode(register, index, self.agent_index).is_some_and(|mode| mode != Fenced)
+                && (self.list_registers())
+                    .filter_map(|other| get_fenced_keys(other, index, self.agent_index))
+                    .any(|keys| !keys.is_saturated())
+        };
+        !register.rows.contains_key(&self.agent_index) && self.links.keys().any(has_lost_fence)
+    }
+
     /// Returns whether, in every shard that has answered, the sibling with `index` has fenced this agent for
-    /// keys that `is_selected` accepts. A shard without that sibling's row grants nothing, so it does not count.
+    /// keys that `is_selected` accepts. A shard that lacks that sibling's row, or may have lost a fence, grants
+    /// nothing, so it does not count.
     fn has_fenced(&self, index: u8, is_selected: impl Fn(&KeyFilter) -> bool) -> bool {
         let filters = (self.list_registers())
-            .filter(|register| register.rows.contains_key(&index))
+            .filter(|register| {
+                register.rows.contains_key(&index) && !self.may_have_lost_fence(register)
+            })
             .map(|register| get_fenced_keys(register, index, self.agent_index));
         filters.map(|keys| keys.is_some_and(&is_selected)).min() == Some(true)
     }
@@ -539,7 +554,8 @@ impl Siblings {
     ) -> Option<SiblingWrite> {
         let register = &self.shards.get(&shard)?.as_ref()?.register;
         let current = register.rows.get(&self.agent_index).cloned();
-        if current.is_none() && !self.has_read_all_shards() {
+        if current.is_none() && (!self.has_read_all_shards() || self.may_have_lost_fence(register))
+        {
             return None;
         }
         let plans: [_; MAX_AGENT_COUNT as usize] =

@@ -479,6 +479,53 @@ fn restore_from_before_an_added_agent_restores_none_of_its_queries() {
     }
 }
 
+/// Returns a bank in which only the added agent 1 runs. Agent 0 has fenced it and exhausted the budget of borrower 1,
+/// and shard 0 has then been restored from before that addition.
+fn restore_shard_from_before_fenced_agent(shard_count: usize) -> TestBank {
+    let mut bank = TestBank::start(1, shard_count, 5);
+    let backup = bank.registers[0].clone();
+    assert!(backup.rows.contains_key(&0));
+    bank.add_agent();
+    (0..2).for_each(|index| bank.restart_agent(index));
+    bank.settle();
+    bank.agents[1].journal = None;
+    assert_eq!(bank.exhaust_budget(0, 1), 5);
+    bank.registers[0] = backup;
+    bank.registers[0].assume_lost_fences(7);
+    bank.settle();
+    bank.agents[0].journal = None;
+    bank.restart_agent(1);
+    bank.settle();
+    bank
+}
+
+#[test]
+fn restore_from_before_an_added_agent_keeps_the_fence_that_another_shard_has_against_it() {
+    let mut bank = restore_shard_from_before_fenced_agent(2);
+    assert_eq!(
+        [1, 2].map(|borrower| bank.exhaust_budget(1, borrower)),
+        [0, 2]
+    );
+    bank.restart_agent(0);
+    bank.settle();
+    bank.agents[0].journal = None;
+    assert_eq!(
+        [1, 3].map(|borrower| bank.exhaust_budget(1, borrower)),
+        [0, 5]
+    );
+}
+
+#[test]
+#[should_panic(expected = "the added agent grants its share of an exhausted budget")]
+fn restore_of_the_sole_shard_from_before_an_added_agent_keeps_the_fence_against_it() {
+    let query_count = restore_shard_from_before_fenced_agent(1).exhaust_budget(1, 1);
+    assert_ne!(
+        query_count, 2,
+        "the added agent grants its share of an exhausted budget"
+    );
+    assert_eq!(query_count, 0);
+}
+
 #[test]
 fn job_costs_one_unit_whichever_agents_it_reaches_and_either_refunds_it() {
     let mut bank = TestBank::start(2, 1, 3);
