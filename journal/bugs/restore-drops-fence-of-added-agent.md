@@ -10,8 +10,9 @@ Found by an independent model tester.
 
 **Tests.** `restore_from_before_an_added_agent_keeps_the_fence_that_another_shard_has_against_it`, which fails without the fix, and the tester's script. No further tester has tried this fix.
 
-**Cost.** By reading, the same rule applies to a shard that was added while the agent was down, if the sibling has fenced it in the older shards meanwhile. Until they meet, the agent refuses the fenced budgets, and needs one of those older shards.
+A first version ignored saturated fences, and the tester's random run with a third agent still exceeded a budget. `restore_from_before_a_third_agent_keeps_the_fence_that_another_shard_has_against_it` has such a fence.
+
+**Cost.** By reading, the same rule applies to a shard that was added while the agent was down, if the sibling has fenced it in the older shards meanwhile. Until they meet, the agent refuses the fenced budgets, and needs one of those older shards. After a recovery of those, its bank is missing.
 
 **Still open.** The fix needs another shard with the fence, so it does not cover a sole shard: `restore_of_the_sole_shard_from_before_an_added_agent_keeps_the_fence_against_it` is expected to fail.
-It ignores a saturated fence, since every recovery creates those, and the bank would lose its shares.
 A recovery could fence all eight indexes. That was rejected without a build: no agent lifts a fence of an index without a sibling, so its filter would stay saturated, and replicas that replay a former recovery would differ from those with a snapshot.

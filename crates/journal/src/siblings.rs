@@ -365,13 +365,12 @@ impl Siblings {
     }
 
     /// Returns whether `register` lacks both this agent's row and a fence against it that another shard has, as a
-    /// backup from before this agent does. A recovery saturates the fences that it assumes, so those do not count.
+    /// backup from before this agent does.
     fn may_have_lost_fence(&self, register: &SiblingRegister) -> bool {
         let has_lost_fence = |&index: &u8| {
             get_mode(register, index, self.agent_index).is_some_and(|mode| mode != Fenced)
                 && (self.list_registers())
-                    .filter_map(|other| get_fenced_keys(other, index, self.agent_index))
-                    .any(|keys| !keys.is_saturated())
+                    .any(|other| get_mode(other, index, self.agent_index) == Some(Fenced))
         };
         !register.rows.contains_key(&self.agent_index) && self.links.keys().any(has_lost_fence)
     }

@@ -516,6 +516,32 @@ fn restore_from_before_an_added_agent_keeps_the_fence_that_another_shard_has_aga
 }
 
 #[test]
+fn restore_from_before_a_third_agent_keeps_the_fence_that_another_shard_has_against_it() {
+    let mut bank = TestBank::start(2, 2, 6);
+    let backup = bank.registers[0].clone();
+    bank.add_agent();
+    (0..3).for_each(|index| bank.restart_agent(index));
+    bank.settle();
+    (bank.agents[1].journal, bank.agents[2].journal) = (None, None);
+    assert_eq!(bank.exhaust_budget(0, 1), 6);
+    bank.registers[0] = backup;
+    bank.registers[0].assume_lost_fences(7);
+    // Agent 0 can copy the saturated filter of the restored shard to the other one.
+    (bank.registers[1].rows.get_mut(&0).unwrap()).fenced_keys = KeyFilter::create_saturated();
+    bank.agents[0].journal = None;
+    bank.restart_agent(2);
+    bank.settle();
+    let denial = bank.agents[2].charge_query(build_query(1, 1)).err();
+    assert_eq!(denial, Some(Denial::CatchingUp));
+    (0..2).for_each(|index| bank.restart_agent(index));
+    bank.settle();
+    assert_eq!(
+        [1, 2].map(|borrower| bank.exhaust_budget(2, borrower)),
+        [0, 6]
+    );
+}
+
+#[test]
 #[should_panic(expected = "the added agent grants its share of an exhausted budget")]
 fn restore_of_the_sole_shard_from_before_an_added_agent_keeps_the_fence_against_it() {
     let query_count = restore_shard_from_before_fenced_agent(1).exhaust_budget(1, 1);
