@@ -10,7 +10,6 @@ use bulwark_types::{expiry_clock::ExpiryClock, ids::ShardId, time::Timestamp};
 use crate::{
     ages::{Ages, ProcessTime},
     claim::Claim,
-    host::Host,
 };
 
 /// The clocks at one instant.
@@ -59,8 +58,12 @@ impl ExpiryClocks {
 
     /// Returns the latest time that any agent can have compared with the `expires_at` of `claim`. That agent may have
     /// measured time that this one lacks, so this follows the replicas' wall clocks, and adds what ledger time has lost.
-    pub fn get_latest_time(&self, claim: &Claim, host: &impl Host) -> Timestamp {
-        let get_ledger_time = |shard| host.get_ledger_time(shard);
+    pub fn get_latest_time(
+        &self,
+        claim: &Claim,
+        get_ledger_time: impl Fn(ShardId) -> Option<Timestamp>,
+        get_expiry_clock: impl Fn(ShardId) -> Option<ExpiryClock>,
+    ) -> Timestamp {
         let get_clock = |shard: &ShardId| self.shards.get(shard)?.as_ref();
         let read_wall_clock =
             |shard: &ShardId| Some(get_ledger_time(*shard)?.subtract_ms(get_clock(shard)?.lead_ms));
@@ -70,7 +73,7 @@ impl ExpiryClocks {
         let shard_time = match get_clock(&claim.shard).or(self.retired_shards.get(&claim.shard)) {
             Some(clock) => {
                 // A retired shard's wall clocks can differ from its heir's, so its own time is preferred.
-                let has_lost_no_time = (host.get_expiry_clock(claim.shard))
+                let has_lost_no_time = get_expiry_clock(claim.shard)
                     .is_some_and(|report| report.lost_ms == clock.lost_ms);
                 let silence_ms = match get_ledger_time(claim.shard).filter(|_| has_lost_no_time) {
                     Some(ledger_time) => ledger_time.get_ms_since(clock.time),

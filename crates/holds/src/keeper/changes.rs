@@ -91,7 +91,11 @@ fn is_claim_fundable(
     claim: &Claim,
     duration: Duration,
 ) -> bool {
-    let time = clocks.get_latest_time(claim, host);
+    let time = clocks.get_latest_time(
+        claim,
+        |shard| host.get_ledger_time(shard),
+        |shard| host.get_expiry_clock(shard),
+    );
     let is_unexpired = time.add_ms(duration.as_millis() as u64) <= claim.expires_at;
     !claim.is_unsettled() && (is_unexpired || claim.get_funding().is_some())
 }
@@ -106,7 +110,11 @@ impl State {
             claims
                 .iter()
                 .filter(|claim| {
-                    let time = clocks.get_latest_time(claim, host);
+                    let time = clocks.get_latest_time(
+                        claim,
+                        |shard| host.get_ledger_time(shard),
+                        |shard| host.get_expiry_clock(shard),
+                    );
                     time <= claim.expires_at || claim.get_funding().is_some()
                 })
                 .cloned(),
