@@ -18,3 +18,45 @@ admitted jobs of one run succeeded, and no bank was missing.
 **Test.** `test_admitted_jobs_meet_the_default_timeout_on_a_saturated_host` in `tests/test_load.py` is expected to fail.
 
 A later optimized build had all of 424 to 486 admitted jobs on time in five runs. A development build with the rewritten scheduler, whose core other tests shared, missed the 99% in two of 13 runs, with 90 and 94%.
+
+## Margins before the first refusal
+
+CI refused 8fa2157b for this test: 166 of 193 admitted jobs were on time, against its floor of 90%. The test is unchanged.
+
+Traces of the scheduler on processes showed three causes. Nearly all late jobs were admitted in the first 3 s, with under 1.5 s left, and took 1.4 to 1.9 s.
+
+| Cause | Fix |
+|---|---|
+| A row that had waited got its margin only after the first refusal. A cold shard of 25 jobs/s refuses nothing for 1.6 to 3 s, while its rows already wait to their limit. | The margin applies as soon as the queue holds more than the shard can finish by its last cut-off |
+| The window was 15 to 40 rows, and one batch often took most of it. The rate of that one flight then halved, probably as the generation started. | In a window of under one batch, a waiting row needs twice the slowest flight instead of 1.5 times, if its bank exceeds its share |
+| A starved bank looked silent, so 63 rows started beyond a window of 15. They were ready at once, and each batch was leased whole. | The bound of twice the limit holds for each row of a lease |
+
+Each run below is the test's command on one core, with the variants side by side on eight cores. In every other round a real-time process took 12% of each core, as a slower machine would. The host was shared, so only rows of one series compare.
+
+| Series | Variant | Runs | On time | Runs below 99% | Below 90% | On-time jobs in a run |
+|---|---|---|---|---|---|---|
+| 1 | 8fa2157b | 16 | 95.2% | 9 | 3 | 219 |
+| 1 | The first and the third fix | 16 | 98.2% | 5 | 2 | 227 |
+| 1 | Those, and no row beyond the window during an excess | 16 | 96.2% | 7 | 4 | 224 |
+| 1 | That, with a factor of 2 for all | 16 | 100% | 0 | 0 | 213 |
+| 2 | 8fa2157b | 20 | 97.4% | 8 | 2 | 249 |
+| 2 | All three, with a bank's share as at the row's arrival | 60 | 99.8% | 3 | 0 | 254 |
+| 3 | All three, with the present share and the proven rate | 48 | 99.5% | 4 | 1 | 203 |
+| 4 | 8fa2157b | 10 | 95.2% | 9 | 2 | 177 |
+| 4 | **As built** | 30 | 99.9% | 1 | 0 | 190 |
+
+The failure of series 3 had 10 of 43 jobs on time, on a core that admitted a quarter of what the others did. Heartbeats and refusals take roughly 60% of the core, so the capacity falls to nothing on one that is 40% slower. No admission rule helps there.
+
+| Rejected | Result in the model |
+|---|---|
+| A factor of 2 for every shard | Late 429s in at least nine more runs, and a small bank lost 17 jobs where 2 are allowed |
+| A factor of 2 for small windows, also for banks within their share | The small bank lost 15 |
+| An excess also refuses rows without that time | A cold shard finished nothing after a stall of 1 s |
+| No row beyond the window during an excess | A starved bank got too many batches |
+
+About ten variants ran against the model's seed 1, and the chosen one is among the few that exceed no bound of `known_misses.rs`. Several others missed such a bound by under 3%, so that is partly luck.
+On seeds that nothing was tuned on, a shard of 4 jobs/s had no late job in 60 seeds (5 had over 1%). A fivefold loss of capacity still has over 1% late in 6 of 30 seeds (8 before), so that expected failure now uses seed 314, and seed 303 passes as a test of its own.
+
+**Tests.** `cold_saturated_shard_finishes_its_admitted_jobs`, `shard_with_a_very_low_capacity_finishes_its_admitted_jobs_with_any_seed` without its mark, and `ready_batch_is_leased_only_within_the_room_of_its_group`.
+
+**Cost.** A bank that overloads a small shard gets its 429s after a shorter wait. The scheduler has 51 more lines, and no further constant. Nothing was run on separate machines.
