@@ -123,3 +123,18 @@ The test expression of a `CASE` is a condition, and no input. A whole row beside
 - Columns share a probe if each is its amount's only input, and one can be a join key: `wrong_unit_beside_an_amount_from_a_join_key_is_refused`.
 
 Altering the fallback instead of the operand might close both. It needs a rewrite of every table's reads, and was not built.
+
+## Altering a column alone broke its relations
+
+Found by an independent model tester, as two regressions of the fix above.
+
+| Form | Symptom | Cause |
+|---|---|---|
+| A join on `balance = principal + interest` | A debtor was approved | Each probe broke the equation, and lost the row |
+| A function or a domain over `original - repaid` | One repayment made the bank missing | Halving one column made the difference 0 or negative |
+
+**Fix.** The joint probe runs again, with its former errors. The probes of single columns only add to it, so an invalid value or a function's own exception ends just that probe.
+
+**Tests.** `equation_between_the_inputs_of_an_amount_hides_no_wrong_unit` and `probe_that_inverts_a_difference_refuses_no_correct_book`.
+
+**Cost.** Two more reads of such an operand. A view whose inputs both cancel in the joint probe and fail alone hides a wrong unit, by reading.

@@ -18,8 +18,8 @@ use tokio_postgres::SimpleQueryRow;
 
 use super::{
     SourceContext, amount_operands::MAX_BRANCH_COUNT, branch_probes::Successors,
-    connection::Connection, error::is_cardinality_violation, layout::Layout,
-    timing::SNAPSHOT_TIMEOUT, units::check_means,
+    connection::Connection, error::has_error_class, layout::Layout, timing::SNAPSHOT_TIMEOUT,
+    units::check_means,
 };
 use crate::{Book, LoanKey, config::ExpectedMeans};
 
@@ -165,7 +165,15 @@ impl BranchMeans {
             let result = if index < branch_count {
                 means.read_branch(connection, &statement, index, book).await
             } else {
-                means.read_probe(connection, &statement, index, book).await
+                means
+                    .read_probe(
+                        connection,
+                        &statement,
+                        index,
+                        branch.expected_error_classes,
+                        book,
+                    )
+                    .await
             };
             result.with_context(|| {
                 format!(
@@ -177,17 +185,18 @@ impl BranchMeans {
         Ok(means)
     }
 
-    /// Like [`Self::read_branch`], but ends without an error if a scalar subquery returns several rows.
+    /// Like [`Self::read_branch`], but ends without an error at one of `expected_error_classes`.
     async fn read_probe(
         &mut self,
         connection: &Connection,
         statement: &str,
         index: usize,
+        expected_error_classes: &[&str],
         book: &Book,
     ) -> Result<()> {
         (connection.run_statements("SAVEPOINT probe", SNAPSHOT_TIMEOUT)).await?;
         if let Err(error) = self.read_branch(connection, statement, index, book).await
-            && !is_cardinality_violation(&error)
+            && !has_error_class(&error, expected_error_classes)
         {
             return Err(error);
         }

@@ -1,10 +1,9 @@
 //! Finds out whether an operand of a `UNION` supplies an amount that the relation also has without that `UNION`, as under
 //! `coalesce(serviced.balance, loans.last_balance)`. No branch's rows show that.
 //!
-//! Invariant: such an amount counts for an operand if it changes with one of that operand's numbers. Two inputs of an
-//! amount are never altered together, since their effects can cancel.
-//!
-//! An altered key can give a scalar subquery several rows. That error ends only the probe, and not those of other inputs.
+//! Invariant: such an amount counts for an operand if it changes with that operand's numbers. They are altered together,
+//! which keeps the relations between them. Several inputs of one amount are also altered alone, since their effects can
+//! cancel.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +18,11 @@ use super::{
 /// A lower number shows under `least`, and a higher one under `greatest`. Both keep a zero and the type.
 const ALTERATIONS: [&str; 2] = ["({} / 2::smallint)", "({} + ({} / 100::smallint))"];
 
+/// An altered key can give a scalar subquery several rows.
+const JOINT_ERROR_CLASSES: [&str; 1] = ["21"];
+/// One altered column can also give an invalid value, violate a domain, or fail a function's own check.
+const SINGLE_ERROR_CLASSES: [&str; 4] = ["21", "22", "23", "P0"];
+
 /// For each branch and each amount, the index of the branch that also has a probe's operand.
 pub type Successors = Vec<[Option<u8>; VALUE_COUNT]>;
 
@@ -32,6 +36,8 @@ pub struct Probe {
     /// The first of those branches.
     pub branch_index: usize,
     pub successors: Successors,
+    /// The classes of SQLSTATE that its alteration can cause in a correct book. They end only this probe.
+    pub expected_error_classes: &'static [&'static str],
 }
 
 /// `paths` has each branch, and for each amount whether it is one of its branches. An operand needs no probe unless a
@@ -72,7 +78,8 @@ pub fn list_probes(
         });
         let amount_inputs =
             (input_columns.iter().flatten()).filter(|inputs| inputs.operand == operand);
-        for column_indexes in list_column_groups(&Vec::from_iter(amount_inputs))? {
+        let column_groups = list_column_groups(&Vec::from_iter(amount_inputs))?;
+        for (group_index, column_indexes) in column_groups.iter().enumerate() {
             for alteration in ALTERATIONS {
                 let format_cell = |index| {
                     let is_altered = column_indexes.contains(&index);
@@ -84,6 +91,10 @@ pub fn list_probes(
                     kept_operands: kept_operands.clone(),
                     branch_index: indexes[0],
                     successors: successors.clone(),
+                    expected_error_classes: match group_index {
+                        0 => &JOINT_ERROR_CLASSES,
+                        _ => &SINGLE_ERROR_CLASSES,
+                    },
                 });
             }
         }
@@ -91,7 +102,7 @@ pub fn list_probes(
     Ok(probes)
 }
 
-/// Returns the indexes of the columns that each probe of one operand alters. `amount_inputs` has those of each amount.
+/// Returns the indexes of the columns that each probe of one operand alters, first all together. `amount_inputs` has those of each amount.
 fn list_column_groups(amount_inputs: &[&OperandInputs]) -> Result<Vec<Vec<usize>>> {
     // A row includes its keys, and altering those would move it to another loan.
     ensure!(
@@ -106,9 +117,9 @@ fn list_column_groups(amount_inputs: &[&OperandInputs]) -> Result<Vec<Vec<usize>
     let has_single_inputs = amount_inputs
         .iter()
         .all(|inputs| inputs.column_indexes.len() == 1);
-    Ok(if has_single_inputs {
-        vec![Vec::from_iter(indexes)]
-    } else {
-        indexes.into_iter().map(|index| vec![index]).collect()
-    })
+    let mut groups = vec![Vec::from_iter(indexes.iter().copied())];
+    if !has_single_inputs {
+        groups.extend(indexes.into_iter().map(|index| vec![index]));
+    }
+    Ok(groups)
 }

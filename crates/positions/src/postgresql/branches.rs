@@ -36,6 +36,8 @@ pub struct Branch {
     pub has_amount: [bool; VALUE_COUNT],
     /// Empty unless this is a [`Probe`], which has the names of its operand's first branch. The probes are last.
     pub successors: Successors,
+    /// Those of its [`Probe`].
+    pub expected_error_classes: &'static [&'static str],
     /// The views that read an omitted operand, with the text that they have in this branch.
     pub views: Vec<RelationText>,
     /// The planner would not join a subquery with a `WITH` clause by its indexes, so this starts each query.
@@ -121,6 +123,7 @@ impl Branch {
                 omitted_union_count: path.count_omitted_unions(),
                 has_amount: *has_amount,
                 successors: probe.map_or(Vec::new(), |probe| probe.successors.clone()),
+                expected_error_classes: probe.map_or(&[], |probe| probe.expected_error_classes),
                 views,
                 with_clause,
                 relation_name,

@@ -301,10 +301,13 @@ impl<'a> ChangeLog<'a> {
             for (strategy, query) in queries.into_iter().flatten() {
                 let mut statement =
                     format!("RETURN QUERY SELECT {index}, * FROM ({query}) AS branch_rows;");
-                if !branch.successors.is_empty() {
-                    statement = format!(
-                        "BEGIN {statement} EXCEPTION WHEN cardinality_violation THEN NULL; END;"
-                    );
+                // A code that ends in 000 matches its whole class.
+                let conditions = (branch.expected_error_classes.iter())
+                    .map(|class| format!("SQLSTATE '{class}000'"));
+                let conditions = Vec::from_iter(conditions).join(" OR ");
+                if !conditions.is_empty() {
+                    statement =
+                        format!("BEGIN {statement} EXCEPTION WHEN {conditions} THEN NULL; END;");
                 }
                 reads += &format!(
                     "\n    IF $2 = {}{condition} THEN {statement} END IF;",

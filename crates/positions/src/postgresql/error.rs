@@ -96,9 +96,9 @@ pub fn is_cancellation(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(QueryError::Server(error)) if *error.code() == SqlState::QUERY_CANCELED)
 }
 
-/// Returns whether a scalar subquery has returned several rows.
-pub fn is_cardinality_violation(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(QueryError::Server(error)) if *error.code() == SqlState::CARDINALITY_VIOLATION)
+/// Returns whether `error` is the server's, with an SQLSTATE of one of `classes`.
+pub fn has_error_class(error: &anyhow::Error, classes: &[&str]) -> bool {
+    matches!(error.downcast_ref(), Some(QueryError::Server(error)) if has_class(error, classes))
 }
 
 /// Returns whether a server that has stopped causes `error`. A timeout is no such error.

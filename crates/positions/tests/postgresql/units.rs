@@ -645,6 +645,40 @@ fn second_input_of_an_amount_hides_no_wrong_unit() {
 }
 
 #[test]
+fn equation_between_the_inputs_of_an_amount_hides_no_wrong_unit() {
+    let join = "LEFT JOIN (SELECT id, balance, balance AS copy FROM cards UNION ALL SELECT id, balance, balance FROM loans WHERE id > 50) u
+        ON u.id = loans.id AND u.balance = u.copy";
+    let server = start_fallback_server("(u.balance + u.copy) / 2", join);
+    for mode in [FOLLOW, SNAPSHOTS] {
+        let error = (server.check_database(&format!("{mode}{MEANS}"))).unwrap_err();
+        assert_contains(&error, "public.loans#1 may have another unit");
+    }
+}
+
+/// Halving `balance` alone makes the argument of `ln` negative.
+#[test]
+fn probe_that_inverts_a_difference_refuses_no_correct_book() {
+    let server = start_united_server(100);
+    let rows = "(SELECT loans.id, borrower, coalesce(round(exp(ln(u.balance - u.repaid))), loans.balance) AS balance, payment FROM loans
+        LEFT JOIN (TABLE first_servicer UNION ALL TABLE second_servicer) u USING (id)) l";
+    server.run_sql(&format!(
+        "CREATE TABLE first_servicer (id bigint PRIMARY KEY, balance numeric, repaid numeric);
+         CREATE TABLE second_servicer (LIKE first_servicer INCLUDING ALL); {}",
+        define_views(rows)
+    ));
+    let source = server.install_and_follow(MEANS);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "INSERT INTO loans VALUES (101, '{APPLICANT}', 400000, 4000);
+         INSERT INTO first_servicer VALUES (101, 1000000, 600000)"
+    ));
+    source.assert_balance(APPLICANT, 400_000);
+    for mode in [FOLLOW, SNAPSHOTS] {
+        server.check_database(&format!("{mode}{MEANS}")).unwrap();
+    }
+}
+
+#[test]
 fn whole_row_of_a_union_beside_a_fallback_is_refused() {
     for (amount, join) in [
         ("(SELECT u FROM united u WHERE id = loans.id).balance", ""),
