@@ -8,7 +8,7 @@
 
 **Fix.** The queue and the groups use one rule, `RowDemand::has_waited`: a row that has not waited is offered too.
 
-**Test.** `refusals_on_a_long_round_trip_end_with_their_backlog`. Without the fix, 86 and 130 of its last 1,450 checks are on time, and all are with it.
+**Test.** `refusals_on_a_long_round_trip_end_with_their_backlog`. Without the fix, 86 and 130 of its last 1,450 checks are on time, and all are with it. The tester's script then had all 1,751 checks succeed.
 
 **Cost.** These are sums of eight runs of the model, each with 60 s of 50 checks/s. More rows start where a flight takes nearly the whole timeout, and more of those are late.
 
