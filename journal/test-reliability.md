@@ -77,3 +77,14 @@ These failed once each in 12 runs of the short Rust tests, with 8 tests at a tim
 |---|---|---|
 | `concurrent_renames_fail_no_lookup` | [A lost inotify event](bugs/renewed-watch-loses-events.md), in the product | `IN_MASK_ADD` |
 | `a_group_stays_available_while_its_report_waits_for_the_disks` | The test deadlocked. It stalled all disks until its first request as a bank was answered, and that request waits for the commit of the cluster record if no maintenance task has logged it yet. | It sends one request before the stall. With 48 runs at a time on 8 cores, 5 of 1,200 blocked before, and 0 of 3,000 after. |
+
+The loops after that refusal had 1.3 to 2 cores for each cluster of `cluster`, where CI has 3, and 6 cores for each other suite of processes. They cannot bound a rare failure.
+
+| Suite | Whole runs | Failed tests |
+|---|---|---|
+| `cluster` | 5 | 0 |
+| `faults`, `client`, `upgrade` | 4 each | 0 |
+| `callbacks` | 3 | 0 |
+| `processes` | 3 | 1: a new import cycle in `bulwark-holds`, which failed every time and is removed |
+| `rust` without the simulations, the property tests and `bulwark-mpc` | 1, and 12 of its tests below 1.5 s | The two above |
+| The same without `admission`, `signing` and `programs`, after both changes, with 24 or 40 tests at a time on 12 cores | 7 | 0 |
