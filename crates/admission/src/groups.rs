@@ -45,10 +45,10 @@ pub struct GroupLoad {
     pub lease_ms: f64,
     /// The same from the start of its collection. It has a wider margin, since a discarded row wastes its banks' work.
     pub required_ms: f64,
-    /// The time of the slowest flight, unless the load is steady. It has a margin if some queued rows must be refused,
-    /// since such a shard always has rows with that much left.
+    /// The time of the slowest flight, unless the load is steady. Under overload it has a margin, since such a shard
+    /// always has rows with that much left.
     pub overload_ms: f64,
-    /// The same for a bank that exceeds its share, which has later rows with more time. A window of less than one batch
+    /// The same for a bank that exceeds its share, while other rows can take its room. A window of less than one batch
     /// can end in a single flight, so its rate is one sample and its margin is a whole flight.
     pub excess_ms: f64,
     /// The same for the slowest lease. Batches that are ready together delay each other.
@@ -104,7 +104,6 @@ impl ShardLoad {
         measurements: &Measurements,
         collecting: Amount,
         is_overloaded: bool,
-        has_excess: bool,
         now: Timestamp,
     ) -> Self {
         let (window, collection) = (&measurements.window, &measurements.collection);
@@ -163,11 +162,10 @@ impl ShardLoad {
             // The results' commit is followed by one that certifies them.
             let unsteady_ms =
                 (flight_ms + all_margin_ms).max(slowest_ms + conditions.disk_ms / MARGIN_FACTOR);
-            let compute_overload_ms = |factor: f64| {
-                let overload_ms = factor * slowest_ms.max(batch_ms) - (factor - 1.0) * base_ms;
-                (f64::from(is_overloaded || has_excess) * overload_ms)
-                    .max(f64::from(!conditions.is_steady) * unsteady_ms)
-            };
+            let add_margin =
+                |factor: f64| factor * slowest_ms.max(batch_ms) - (factor - 1.0) * base_ms;
+            let overload_ms = (f64::from(is_overloaded) * add_margin(MARGIN_FACTOR))
+                .max(f64::from(!conditions.is_steady) * unsteady_ms);
             let initial_row_count = INITIAL_PRODUCTION_MS.max(0.5 * (path_ms - QUEUE_RANGE_MS.end))
                 * supply.production_blocks_per_second as f64
                 / (1000 * measurements.row_block_count.max(1)) as f64;
@@ -187,8 +185,8 @@ impl ShardLoad {
                 required_ms: flight_ms + NEW_ROW_MARGIN_FRACTION * all_margin_ms,
                 overload_lease_ms: f64::from(is_overloaded)
                     * (evaluation.get_peak_ms(now) + commit.get_peak_ms(now)).min(target_ms),
-                overload_ms: compute_overload_ms(MARGIN_FACTOR),
-                excess_ms: compute_overload_ms(excess_factor),
+                overload_ms,
+                excess_ms: overload_ms.max(add_margin(excess_factor)),
             }
         };
         let groups = Vec::from_iter(supplies.iter().map(build_group));

@@ -65,14 +65,18 @@ impl<K: Copy + Ord> Flow<K> {
         (self.rows).binary_search_by_key(&(demand.cutoff, key), |row| (row.demand.cutoff, row.key))
     }
 
+    /// Returns the index of the first row that has `required_ms` left or has not waited.
+    fn find_index_with_time(&self, required_ms: f64, now: Timestamp) -> usize {
+        let min_cutoff = now.add_ms(required_ms as u64);
+        (self.rows)
+            .partition_point(|row| row.demand.cutoff <= min_cutoff && row.demand.has_waited(now))
+    }
+
     /// Iterates over the indexes of the rows that can be next: the first `count`, and as many of the first with the time
     /// that `ranking` requires or without a wait. So rows without that time block no later one until they are refused.
     fn list_next_indexes(&self, count: usize, ranking: Ranking) -> impl Iterator<Item = usize> {
-        let min_cutoff = ranking.now.add_ms(ranking.required_ms as u64);
         let length = self.rows.len();
-        let index = (self.rows).partition_point(|row| {
-            row.demand.cutoff <= min_cutoff && row.demand.has_waited(ranking.now)
-        });
+        let index = self.find_index_with_time(ranking.required_ms, ranking.now);
         let later_indexes = index.max(count)..length;
         (0..length.min(count)).chain(later_indexes.take(count * usize::from(index > 0)))
     }
@@ -227,8 +231,17 @@ impl<K: Copy + Default + Ord> FairQueue<K> {
         (self.flows.values().map(|flow| flow.queued_block_count)).sum()
     }
 
-    /// Returns whether some rows must be refused, since the last cut-off comes before `rate` has served all blocks.
-    pub fn has_excess(&self, rate: f64, now: Timestamp) -> bool {
+    /// Returns the blocks of the rows that have `required_ms` left or have not waited.
+    pub fn count_blocks_with_time(&self, required_ms: f64) -> f64 {
+        let count_blocks = |flow: &Flow<K>| {
+            let index = flow.find_index_with_time(required_ms, self.ranking.now);
+            flow.estimate_blocks(flow.rows.len() - index)
+        };
+        self.flows.values().map(count_blocks).sum()
+    }
+
+    /// Returns whether the last cut-off comes before `rate` has served all blocks.
+    pub fn exceeds_rate(&self, rate: f64, now: Timestamp) -> bool {
         let last_rows = self.flows.values().filter_map(|flow| flow.rows.back());
         let remaining_ms = last_rows
             .map(|row| row.demand.cutoff.get_ms_since(now))

@@ -250,32 +250,28 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
         self.next_timeout = None;
         (self.measurements).update_window(groups, self.is_load_steady(), now);
         let (collecting, is_overloaded) = (self.rows.collecting, self.is_overloaded(now));
-        let window = &self.measurements.window;
-        let has_excess = (self.rows.queue).has_excess(window.rate.max(window.proven_rate), now);
-        let load = &mut ShardLoad::new(
-            groups,
-            &self.measurements,
-            collecting,
-            is_overloaded,
-            has_excess,
-            now,
-        );
+        let load = &mut ShardLoad::new(groups, &self.measurements, collecting, is_overloaded, now);
         self.lease_ready_rows(load);
         for (index, supply) in groups.iter().enumerate() {
             load.add_rows(index, self.rows.get_reservation(supply.group));
         }
+        let has_excess = self.has_excess(load);
+        if !has_excess {
+            (load.groups.iter_mut()).for_each(|group| group.excess_ms = group.overload_ms);
+        }
         load.max_background_block_count = self.compute_background_limit();
-        let required_ms = load.find_minimum(|group| group.required_ms.max(group.excess_ms));
-        self.rows.queue.ranking.required_ms = required_ms;
+        self.rows.queue.ranking.required_ms =
+            load.find_minimum(|group| group.required_ms.max(group.excess_ms));
         match now < self.attempt_time {
             true => self.request_poll(self.attempt_time),
             false => loop {
-                let leading_rows = self.refuse_leading_rows(load, &is_permitted);
+                let leading_rows = self.refuse_leading_rows(load, has_excess, &is_permitted);
                 if !self.form_batch(&leading_rows, load, &is_permitted) {
                     break;
                 }
             },
         }
+        let required_ms = load.find_minimum(|group| group.required_ms.max(group.overload_ms));
         self.review_new_rows(load, required_ms);
         let queue = &self.rows.queue;
         self.measurements.has_backlog = self.is_overloaded(now)
@@ -294,6 +290,21 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
         !self.is_overloaded(self.now)
             && queue.compute_offered_rate() <= STEADY_LOAD_FACTOR * proven_rate
             && queue.count_blocks() as f64 <= MEMORY_MS * proven_rate
+    }
+
+    /// Returns whether some queued rows must be refused, and those with [`crate::groups::GroupLoad::excess_ms`] can fill a
+    /// whole window. That margin then only selects the rows to refuse, and leaves no capacity unused.
+    fn has_excess(&self, load: &ShardLoad) -> bool {
+        let (queue, window) = (&self.rows.queue, &self.measurements.window);
+        let is_overloaded = self.is_overloaded(self.now);
+        // An overloaded shard refuses new rows at once, so the queue lacks those that could fill the window.
+        let refused_count =
+            f64::from(is_overloaded) * REVIEW_MS as f64 * queue.compute_offered_rate();
+        let excess_ms = load.find_minimum(|group| group.excess_ms);
+        let row_block_count = self.measurements.row_block_count;
+        (is_overloaded || queue.exceeds_rate(window.rate.max(window.proven_rate), self.now))
+            && queue.count_blocks_with_time(excess_ms) + refused_count
+                > load.shard.count_max_rows(row_block_count) * row_block_count as f64
     }
 
     /// Returns the blocks that may be in flight with a background row.

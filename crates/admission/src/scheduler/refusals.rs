@@ -45,6 +45,7 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
     pub(super) fn refuse_leading_rows(
         &mut self,
         load: &ShardLoad,
+        has_excess: bool,
         is_permitted: impl Fn(K, GroupId) -> bool,
     ) -> Vec<QueuedRow<K>> {
         let get_required_ms = |group: &GroupLoad| group.required_ms.max(group.overload_ms);
@@ -61,11 +62,12 @@ impl<K: Copy + Default + Ord> Scheduler<K> {
                 {
                     self.start_leases([(batch, vec![row.key])].into());
                 } else if row.demand.class != RowClass::Saved {
-                    let required_ms = (fastest_group.filter(|_| self.is_overloaded(self.now)))
-                        .map_or(min_ms, |group| {
-                            row.limit_required_ms(group.compute_required_ms(row, self.now))
-                                .max(min_ms)
-                        });
+                    let required_ms = (fastest_group
+                        .filter(|_| has_excess || self.is_overloaded(self.now)))
+                    .map_or(min_ms, |group| {
+                        row.limit_required_ms(group.compute_required_ms(row, self.now))
+                            .max(min_ms)
+                    });
                     match self.find_refusal(row, load, &is_permitted, required_ms) {
                         Ok(refusal) => self.refuse_row(row.key, refusal),
                         Err(time) => self.request_poll(time),

@@ -125,3 +125,17 @@ fn cold_saturated_shard_finishes_its_admitted_jobs() {
         assert_eq!(summary.late_count, 0, "seed {seed}");
     }
 }
+
+/// The first flight proves too low a rate for the burst, and no later row has more time.
+#[test]
+fn cold_shard_with_a_long_flight_finishes_a_burst() {
+    for (round_trip_ms, timeout_ms) in [(100, 3000), (20, 1000)] {
+        let jobs = run_scenario(&Scenario {
+            group_count: 1,
+            capacity: 500.0,
+            loads: vec![build_bank_load(0, 3000.0, timeout_ms, 0..20)],
+            ..build_peak_scenario(round_trip_ms)
+        });
+        require_on_time(jobs.iter());
+    }
+}
