@@ -139,3 +139,23 @@ fn cold_shard_with_a_long_flight_finishes_a_burst() {
         require_on_time(jobs.iter());
     }
 }
+
+/// See `journal/bugs/small-bank-refused-on-long-round-trip.md`.
+#[test]
+#[should_panic(expected = "the small bank loses checks")]
+fn overload_on_a_long_round_trip_costs_a_small_bank_nothing() {
+    let loads = [(0, 150.0), (1, 4.0)]
+        .map(|(bank, rate)| build_bank_load(bank, rate, 3000, 0..DURATION_MS));
+    let jobs = run_scenario(&Scenario {
+        group_count: 1,
+        capacity: 50.0,
+        loads: loads.into(),
+        ..build_peak_scenario(200)
+    });
+    let summary = summarize_jobs(jobs.iter().filter(|job| job.bank == 1));
+    assert!(summary.on_time_count > 0, "{summary:?}");
+    assert!(
+        100 * summary.on_time_count >= 99 * summary.offered_count,
+        "the small bank loses checks: {summary:?}"
+    );
+}

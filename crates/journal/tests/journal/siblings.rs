@@ -1013,6 +1013,39 @@ fn concurrent_jobs_beside_a_similar_id_share_one_budget() {
     );
 }
 
+/// Returns the grants of a budget of 6 at two agents that charge alone, under different keys, and then together.
+fn count_grants_around_a_change_of_the_key(has_similar_id: bool) -> usize {
+    let (mut bank, mut query) = (TestBank::start(2, 1, 6), build_revised_query(0, 99));
+    if has_similar_id {
+        query.keys.key = build_key(7);
+        assert!(bank.request_contribution(0, query));
+        bank.settle();
+    }
+    bank.agents[1].journal = None;
+    let first_count = (90..93)
+        .filter(|&job| bank.request_contribution(0, build_revised_query(0, job)))
+        .count();
+    bank.agents[0].journal = None;
+    bank.restart_agent(1);
+    bank.settle();
+    let second_count = bank.exhaust_revised_budget(1, 1);
+    bank.restart_agent(0);
+    bank.settle();
+    first_count
+        + second_count
+        + bank.exhaust_revised_budget(0, 1)
+        + bank.exhaust_revised_budget(1, 1)
+}
+
+/// See `journal/bugs/changed-budget-key-voids-fence.md`.
+#[test]
+#[should_panic(expected = "BUDGET2: the shares were not added")]
+fn shares_under_two_keys_are_added_beside_a_similar_id() {
+    assert_eq!(count_grants_around_a_change_of_the_key(false), 6);
+    let count = count_grants_around_a_change_of_the_key(true);
+    assert!(count <= 6, "BUDGET2: the shares were not added: {count}");
+}
+
 #[test]
 fn job_at_siblings_with_different_keys_costs_one_unit() {
     let mut bank = TestBank::start(2, 1, 3);
