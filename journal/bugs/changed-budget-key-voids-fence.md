@@ -72,3 +72,10 @@ That was shown at the journal's interface, not on processes, and no fix was buil
 **Tests.** `key_under_a_template_with_other_padding_is_listed` and `reduced_key_of_release_28eb9ef9_is_read_after_a_change_of_literals_and_padding` fail without the fix. The tester's scripts pass for both changes. No further tester has tried this fix.
 
 **Still open.** By reading, a change of padding in a later number than the first is not followed.
+
+## Shares from before and after a change are not added (open)
+
+An independent model tester got 7 verdicts of 6 with sequential checks. The submitter had checked `b-102`, one agent granted `b-12` alone, and its sibling granted `c-12` alone after the change.
+With two borrowers under one reduced key, no digest tells which keys are aliases, so only the peak applies, and that is one bucket's level.
+Adding all of the group's buckets would charge each borrower for the other's queries, which `borrowers_with_one_reduced_key_keep_separate_charges_after_a_revision` forbids. No fix was built.
+`shares_under_two_keys_are_added_beside_a_similar_id` is expected to fail.

@@ -8,9 +8,9 @@
 
 **Fix.** The queue and the groups use one rule, `RowDemand::has_waited`: a row that has not waited is offered too.
 
-**Test.** `refusals_on_a_long_round_trip_end_with_their_backlog`. Without the fix, 86 and 130 of its last 1,450 checks are on time, and all are with it. The tester's script then had all 1,751 checks succeed.
+**Test.** `refusals_on_a_long_round_trip_end_with_their_backlog`. Without the fix, 86 and 130 of its last 1,450 checks are on time, and all are with it. The tester's script passed in four of four runs.
 
-**Cost.** These are sums of eight runs of the model, each with 60 s of 50 checks/s. More rows start where a flight takes nearly the whole timeout, and more of those are late.
+**Cost.** These are sums of eight runs of the model at 879e0773, each with 60 s of 50 checks/s. More rows start where a flight takes nearly the whole timeout, and more of those are late.
 
 | Run | On time before | After | Late before | After |
 |---|---|---|---|---|
@@ -20,4 +20,4 @@
 | Fsync of 500 ms | 13,642 | 15,404 | 4,547 | 5,231 |
 | Fsync of 150 ms, timeout of 1 s | 15,848 | 12,849 | 225 | 911 |
 
-**What remains.** The last row is worse in both counts. The tester saw about 65% refused there for 45 s, before this fix.
+**What remains.** The last row is worse in both counts. On processes, about 70% are refused there with and without the fix. `shard_with_slow_disks_admits_checks_with_a_short_timeout` is expected to fail.

@@ -27,7 +27,7 @@ Traces of the scheduler on processes showed three causes. Nearly all late jobs w
 
 | Cause | Fix |
 |---|---|
-| A row that had waited got its margin only after the first refusal. A cold shard of 25 jobs/s refuses nothing for 1.6 to 3 s, while its rows already wait to their limit. | The margin applies as soon as the queue holds more than the shard can finish by its last cut-off |
+| A row that had waited got its margin only after the first refusal. A cold shard of 25 jobs/s refuses nothing for 1.6 to 3 s, while its rows already wait to their limit. | The margin applies as soon as the queue holds more than the shard can finish by its last cut-off, and the rows with that margin can fill a window |
 | The window was 15 to 40 rows, and one batch often took most of it. The rate of that one flight then halved, probably as the generation started. | In a window of under one batch, a waiting row needs twice the slowest flight instead of 1.5 times, if its bank exceeds its share |
 | A starved bank looked silent, so 63 rows started beyond a window of 15. They were ready at once, and each batch was leased whole. | The bound of twice the limit holds for each row of a lease |
 
@@ -43,20 +43,27 @@ Each run below is the test's command on one core, with the variants side by side
 | 2 | All three, with a bank's share as at the row's arrival | 60 | 99.8% | 3 | 0 | 254 |
 | 3 | All three, with the present share and the proven rate | 48 | 99.5% | 4 | 1 | 203 |
 | 4 | 8fa2157b | 10 | 95.2% | 9 | 2 | 177 |
-| 4 | **As built** | 30 | 99.9% | 1 | 0 | 190 |
+| 4 | 879e0773, which refused bursts (below) | 30 | 99.9% | 1 | 0 | 190 |
+| 5 | **As built**, with 24 clusters at once | 48 | 99.3% | 3 | 2 | 129 |
+| 6 | 8fa2157b | 30 | 95.3% | 18 | 7 | 172 |
+| 6 | **As built** | 90 | 99.96% | 1 | 0 | 178 |
 
-The failure of series 3 had 10 of 43 jobs on time, on a core that admitted a quarter of what the others did. Heartbeats and refusals take roughly 60% of the core, so the capacity falls to nothing on one that is 40% slower. No admission rule helps there.
+So the test can still fail on a slower core than CI's, which admitted 193. The failures of series 3 and 5 had 10 of 43, 31 of 51 and 126 of 145 jobs on time. Heartbeats and refusals take roughly 60% of the core, so the capacity falls to nothing on one that is 40% slower. No admission rule helps there.
 
 | Rejected | Result in the model |
 |---|---|
 | A factor of 2 for every shard | Late 429s in at least nine more runs, and a small bank lost 17 jobs where 2 are allowed |
 | A factor of 2 for small windows, also for banks within their share | The small bank lost 15 |
-| An excess also refuses rows without that time | A cold shard finished nothing after a stall of 1 s |
+| An excess also refuses rows without that time, even if no other row can start | A cold shard finished nothing after a stall of 1 s |
 | No row beyond the window during an excess | A starved bank got too many batches |
 
-About ten variants ran against the model's seed 1, and the chosen one is among the few that exceed no bound of `known_misses.rs`. Several others missed such a bound by under 3%, so that is partly luck.
-On seeds that nothing was tuned on, a shard of 4 jobs/s had no late job in 60 seeds (5 had over 1%). A fivefold loss of capacity still has over 1% late in 6 of 30 seeds (8 before), so that expected failure now uses seed 314, and seed 303 passes as a test of its own.
+About fifteen variants ran against the model's seed 1, and the chosen one is among the few that exceed no bound of `known_misses.rs`. Several others missed such a bound by under 3%, so that is partly luck.
+With 879e0773, on seeds that nothing was tuned on, a shard of 4 jobs/s had no late job in 60 seeds (5 had over 1%). A fivefold loss of capacity still has over 1% late in 6 of 30 seeds (8 before), so that expected failure now uses seed 314, and seed 303 passes as a test of its own.
 
-**Tests.** `cold_saturated_shard_finishes_its_admitted_jobs`, `shard_with_a_very_low_capacity_finishes_its_admitted_jobs_with_any_seed` without its mark, and `ready_batch_is_leased_only_within_the_room_of_its_group`.
+**The first fix refused bursts.** An independent model tester sent 60 checks to a cold shard at a round trip of 100 ms, and 3 succeeded instead of all. The first flight's rate is only a lower bound, so every burst was an excess, and no row had the margin.
+The margin now applies only while the rows that have it can fill a whole window, and the script passes. Comparing them with the free part of the window instead let one small bank's rows displace a burst.
+In 720 bursts of the model, the on-time jobs are now within 1% of 8fa2157b's for each round trip, timeout and length. The worst single burst has 87 instead of 112.
 
-**Cost.** A bank that overloads a small shard gets its 429s after a shorter wait. The scheduler has 51 more lines, and no further constant. Nothing was run on separate machines.
+**Tests.** `cold_shard_with_a_long_flight_finishes_a_burst`, `cold_saturated_shard_finishes_its_admitted_jobs`, `shard_with_a_very_low_capacity_finishes_its_admitted_jobs_with_any_seed` without its mark, and `ready_batch_is_leased_only_within_the_room_of_its_group`.
+
+**Cost.** A bank that overloads a small shard gets its 429s after a shorter wait. The scheduler has 75 more lines, and no further constant. Nothing was run on separate machines.

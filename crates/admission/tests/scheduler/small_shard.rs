@@ -159,3 +159,17 @@ fn overload_on_a_long_round_trip_costs_a_small_bank_nothing() {
         "the small bank loses checks: {summary:?}"
     );
 }
+
+/// See `journal/bugs/refusals-outlast-their-backlog.md`.
+#[test]
+#[should_panic(expected = "checks are refused or late")]
+fn shard_with_slow_disks_admits_checks_with_a_short_timeout() {
+    let jobs = run_scenario(&Scenario {
+        group_count: 1,
+        capacity: 500.0,
+        loads: vec![build_bank_load(0, 50.0, 1000, 0..DURATION_MS)],
+        fault: Some((0, Fault::SlowFsync(150))),
+        ..build_peak_scenario(20)
+    });
+    require_on_time(jobs.iter().filter(|job| job.arrival_ms > 15_000));
+}
