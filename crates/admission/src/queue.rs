@@ -231,11 +231,14 @@ impl<K: Copy + Default + Ord> FairQueue<K> {
         (self.flows.values().map(|flow| flow.queued_block_count)).sum()
     }
 
-    /// Returns the blocks of the rows that have `required_ms` left or have not waited.
+    /// Returns the blocks of the rows that have `required_ms` left or have not waited. Those with over
+    /// [`FULL_SHARE_MS`] left do not count, since they can wait for the others.
     pub fn count_blocks_with_time(&self, required_ms: f64) -> f64 {
         let count_blocks = |flow: &Flow<K>| {
             let index = flow.find_index_with_time(required_ms, self.ranking.now);
-            flow.estimate_blocks(flow.rows.len() - index)
+            let max_cutoff = self.ranking.now.add_ms(FULL_SHARE_MS);
+            let end = (flow.rows).partition_point(|row| row.demand.cutoff <= max_cutoff);
+            flow.estimate_blocks(end.saturating_sub(index))
         };
         self.flows.values().map(count_blocks).sum()
     }

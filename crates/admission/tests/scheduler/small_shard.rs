@@ -173,3 +173,17 @@ fn shard_with_slow_disks_admits_checks_with_a_short_timeout() {
     });
     require_on_time(jobs.iter().filter(|job| job.arrival_ms > 15_000));
 }
+
+/// The rows with a long timeout can wait, so they take no room from the burst.
+#[test]
+fn backlog_with_long_timeouts_displaces_no_burst_on_a_cold_shard() {
+    let loads = [(0, 3000.0, 3000), (1, 10_000.0, 30_000)]
+        .map(|(bank, rate, timeout_ms)| build_bank_load(bank, rate, timeout_ms, 0..20));
+    let jobs = run_scenario(&Scenario {
+        group_count: 1,
+        capacity: 500.0,
+        loads: loads.into(),
+        ..build_peak_scenario(100)
+    });
+    require_on_time(jobs.iter().filter(|job| job.bank == 0));
+}

@@ -330,13 +330,6 @@ impl<'a> Tracer<'a> {
                 return self.trace_query(node.get_field("subselect")?, 1, scopes);
             }
             "SUBLINK" => return Ok(build_undivided_paths()),
-            "CASEEXPR" => {
-                return combine_paths([
-                    self.trace_without_inputs(node.get_field("arg")?, scopes),
-                    self.trace_value(node.get_field("args")?, scopes),
-                    self.trace_value(node.get_field("defresult")?, scopes),
-                ]);
-            }
             "CASEWHEN" => return self.trace_value(node.get_field("result")?, scopes),
             "AGGREF" | "WINDOWFUNC" => {
                 let arguments = node.get_field("args")?;

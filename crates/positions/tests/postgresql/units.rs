@@ -645,6 +645,17 @@ fn second_input_of_an_amount_hides_no_wrong_unit() {
 }
 
 #[test]
+fn equation_in_the_test_of_a_case_hides_no_wrong_unit() {
+    let join = "LEFT JOIN (SELECT id, balance, balance AS copy FROM cards UNION ALL SELECT id, balance, balance FROM loans WHERE id > 50) u
+        ON u.id = loans.id";
+    let server = start_fallback_server("CASE u.balance - u.copy WHEN 0 THEN u.balance END", join);
+    for mode in [FOLLOW, SNAPSHOTS] {
+        let error = (server.check_database(&format!("{mode}{MEANS}"))).unwrap_err();
+        assert_contains(&error, "public.loans#1 may have another unit");
+    }
+}
+
+#[test]
 fn equation_between_the_inputs_of_an_amount_hides_no_wrong_unit() {
     let join = "LEFT JOIN (SELECT id, balance, balance AS copy FROM cards UNION ALL SELECT id, balance, balance FROM loans WHERE id > 50) u
         ON u.id = loans.id AND u.balance = u.copy";
