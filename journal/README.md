@@ -17,6 +17,7 @@ its decision, and [the manual](../docs/README.md) describes today's. [`bugs/`](b
 - [Runs on separate machines after 28eb9ef9](speed-runs.md)
 - [The state of each known bug of 28eb9ef9](state-of-known-bugs.md)
 - [Runs of the reproduction scripts, the fault matrix and the planted bugs](script-runs.md)
+- [The check of 8fa2157b, and of its fixes](check-of-8fa2157b.md)
 - [The check of cbfbf599, and of its fixes](check-of-cbfbf599.md)
 - [The check of d71265b5, and of its fixes](check-of-d71265b5.md)
 - [The 26 contradictions in the manual of 28eb9ef9](contradictions.md)

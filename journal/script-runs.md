@@ -8,6 +8,8 @@ All ran on a shared, saturated 32-core host. Each script and cell ran once on ea
 | The same | 21fdfdde | 109 of 110 | 1,096 s on four cores |
 | All scripts | 92b5db4c, and 5d3cd908 for those that need four cores | 145 of 147. LEDGER14's set-up missed its 700 ms, and passed on idle cores. | 749 s on 8 and 12 cores |
 | All scripts | 848b9e0b | 145 of 147 | 622 s on 12 cores |
+| All scripts | b6d68b0b | 146 of 147, all but STALL13 | 675 s on 12 cores |
+| SOURCE on PostgreSQL 15 and 18 | The final product code, as a development build | 28 of 28, and 29 of 29 | |
 | SOURCE on PostgreSQL 15 | 848b9e0b | 28 of 28. SOURCE6 needs version 18. | |
 | The holds' model, in its four modes | 50d3a8f0 | 10,000 of 10,000 seeds | 20 min |
 | `scripts/test-fault-matrix --jobs 8` | 5d3cd908 | 85 of 85 | 11 min on ten cores |
@@ -25,7 +27,7 @@ All ran on a shared, saturated 32-core host. Each script and cell ran once on ea
 
 ## The scripts
 
-Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-bugs.md), and they are not in this repository. The table has the results on 848b9e0b, which has the final product code, with PostgreSQL 18.
+Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-bugs.md), and they are not in this repository. The table has the results on b6d68b0b, with PostgreSQL 18. Two small repairs followed it.
 
 | Bug | Script | Result |
 |---|---|---|
@@ -118,7 +120,7 @@ Independent model testers wrote them for [the bugs of 28eb9ef9](state-of-known-b
 | DEPLOY13 | `upgrade/status-checks-ignore-policy-of-added-shard` | PASS |
 | DEPLOY13 | `upgrade/activated-bank-without-second-policy-fails-its-checks` | PASS |
 | DEPLOY14 | `upgrade/rebalance-fails-checks-of-healthy-banks` | PASS |
-| DEPLOY14 | `recovery/rebalance-fails-checks-of-healthy-banks` | FAIL: BUG: with every process running, the checks around 4 added shards ended as {'succeeded': 1599, 'incomplete': 1} |
+| DEPLOY14 | `recovery/rebalance-fails-checks-of-healthy-banks` | PASS |
 | DEPLOY15 | `upgrade/resync-runbook-fails-after-ca-rotation` | PASS |
 | DEPLOY15 | `recovery/second-recovery-refuses-the-same-copy` | PASS |
 | BUDGET1 | `privacy/damaged-book-row-is-logged-in-plaintext` | PASS |

@@ -523,6 +523,7 @@ Each entry has one bug's symptom, cause, attempts and fix, as of the time when i
 
 ## Admission and overload
 
+- [The admitted checks of a burst can expire (open)](burst-expires-admitted-checks.md)
 - [On a long round trip, an overload refuses a small bank's checks (open)](small-bank-refused-on-long-round-trip.md)
 - [On a slow shard, refusals outlasted their backlog](refusals-outlast-their-backlog.md)
 - [HANG26: a dead, paused or slow bank costs checks below the capacity](absent-bank-expires-jobs.md)

@@ -138,3 +138,10 @@ Found by an independent model tester, as two regressions of the fix above.
 **Tests.** `equation_between_the_inputs_of_an_amount_hides_no_wrong_unit` and `probe_that_inverts_a_difference_refuses_no_correct_book`.
 
 **Cost.** Two more reads of such an operand. A view whose inputs both cancel in the joint probe and fail alone hides a wrong unit, by reading.
+
+A further tester showed both symptoms for columns that only the test of a simple `CASE` reads, which had stopped being inputs. They are inputs again: `equation_in_the_test_of_a_case_hides_no_wrong_unit`. No independent tester has tried that.
+
+## The probes of single columns are slow (open)
+
+An independent model tester found this regression. Six input columns give each operand 14 probes instead of 2, and each read of changes runs them all. On a busy host, that passed the lookup's timeout of 1.6 s with 12 operands and writes of 2,500 loans, where 848b9e0b took 0.7 to 1 s.
+The probes stay, since the bug that they fix approved a debtor. Running them only in snapshots would approve such a debtor until the next one. Skipping the amounts that the joint probe has attributed might work, and was not built.

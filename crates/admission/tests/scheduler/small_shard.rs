@@ -187,3 +187,18 @@ fn backlog_with_long_timeouts_displaces_no_burst_on_a_cold_shard() {
     });
     require_on_time(jobs.iter().filter(|job| job.bank == 0));
 }
+
+/// See `journal/bugs/burst-expires-admitted-checks.md`.
+#[test]
+#[should_panic(expected = "a burst's admitted jobs are late")]
+fn burst_beyond_the_capacity_finishes_its_admitted_jobs() {
+    let jobs = run_scenario(&Scenario {
+        group_count: 2,
+        capacity: 40.0,
+        loads: vec![build_bank_load(0, 3000.0, 1500, 0..20)],
+        ..build_peak_scenario(20)
+    });
+    let summary = summarize_jobs(jobs.iter());
+    assert!(summary.on_time_count > 0, "{summary:?}");
+    assert_eq!(summary.late_count, 0, "a burst's admitted jobs are late");
+}
