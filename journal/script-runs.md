@@ -11,7 +11,7 @@ All ran on a shared, saturated 32-core host. Each script and cell ran once on ea
 | All scripts | b6d68b0b | 146 of 147, all but STALL13 | 675 s on 12 cores |
 | SOURCE on PostgreSQL 15 and 18 | The final product code, as a development build | 28 of 28, and 29 of 29 | |
 | SOURCE on PostgreSQL 15 | 848b9e0b | 28 of 28. SOURCE6 needs version 18. | |
-| The holds' model, in its four modes | 50d3a8f0 | 10,000 of 10,000 seeds | 20 min |
+| The holds' model, in its four modes | ff2958e7 | 10,000 of 10,000 seeds | 6 min on 20 to 32 cores |
 | `scripts/test-fault-matrix --jobs 8` | 5d3cd908 | 85 of 85 | 11 min on ten cores |
 | `scripts/test-fault-matrix --jobs 3` | cbfbf599 | 85 of 85 | 26 min on four cores |
 | Its cells `agent.*` | 21fdfdde | 24 of 24 | 8 min on four cores |

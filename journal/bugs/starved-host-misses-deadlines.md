@@ -63,7 +63,7 @@ With 879e0773, on seeds that nothing was tuned on, a shard of 4 jobs/s had no la
 **The first fix refused bursts.** An independent model tester sent 60 checks to a cold shard at a round trip of 100 ms, and 3 succeeded instead of all. The first flight's rate is only a lower bound, so every burst was an excess, and no row had the margin.
 The margin now applies only while the rows that have it can fill a whole window, and the script passes. Comparing them with the free part of the window instead let one small bank's rows displace a burst.
 In 720 bursts of the model, the on-time jobs are now within 1% of 8fa2157b's for each round trip, timeout and length. The worst single burst has 87 instead of 112.
-A further tester showed that another bank's rows with a long timeout still displaced a cold shard's burst, so rows with over 3 s left no longer count. A second burst with the default timeout still does: 45 of 60 succeeded in one run. The table's last rows are of b6d68b0b, before that change.
+A further tester showed that another bank's rows with a long timeout still displaced a cold shard's burst, so rows with over 3 s left no longer count. A second burst with the default timeout still does: 45 of 60 succeeded in one run. The table's last rows are of b6d68b0b, before that change. After it, all 30 runs had at least 99% on time.
 
 **Tests.** `backlog_with_long_timeouts_displaces_no_burst_on_a_cold_shard`, `cold_shard_with_a_long_flight_finishes_a_burst`, `cold_saturated_shard_finishes_its_admitted_jobs`, `shard_with_a_very_low_capacity_finishes_its_admitted_jobs_with_any_seed` without its mark, and `ready_batch_is_leased_only_within_the_room_of_its_group`.
 
